@@ -41,6 +41,8 @@ pub(crate) struct MediaFile {
     pub(crate) has_slow_start: bool,
     has_no_samples: bool,
     pub(crate) has_unstated_length: bool,
+    /// See [`Media::last_block_time`].
+    pub(crate) last_block_time: Option<Duration>,
     /// Not set for an HLS video.
     is_audio_only: bool,
     /// The duration that version 0.3 stored for such a file.
@@ -75,6 +77,7 @@ impl MediaFile {
             has_slow_start,
             has_unconfirmed_end,
             has_unstated_length,
+            last_block_time,
             has_no_samples,
             is_audio_only,
             start_offset,
@@ -96,6 +99,7 @@ impl MediaFile {
             has_slow_start,
             has_no_samples,
             has_unstated_length,
+            last_block_time,
             is_audio_only,
             former_duration: frames_duration.or(duration.map(|duration| duration.saturating_add(start_offset))),
             truncations: Vec::from_iter(has_unconfirmed_end.then(|| PossibleTruncation {
@@ -121,6 +125,7 @@ impl MediaFile {
             has_slow_start: false,
             has_no_samples: false,
             has_unstated_length: false,
+            last_block_time: None,
             is_audio_only: false,
             former_duration: None,
             truncations: archive.truncations,

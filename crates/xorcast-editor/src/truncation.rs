@@ -1,12 +1,14 @@
 //! Signs of a truncation that a complete file can have too. They are a warning, unless a longer version would be lost.
 
+use std::fs::File;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use xorcast_api::Clip;
-use xorcast_proto::MediaType;
+use xorcast_proto::{Geometry, MediaType};
 
 use crate::checked_clip::CheckedClip;
+use crate::media_file::MediaFile;
 use crate::{DraftError, Editor, EditorError};
 
 /// An index can change a file's duration by a few frames.
@@ -48,27 +50,56 @@ impl PossibleTruncation {
 }
 
 impl Editor {
-    /// Refuses a file of unstated length that is a prefix of the longer rendition that it replaces, which it downloads.
+    /// Compares a file of unstated length with the rendition that it replaces, which it downloads.
     pub(crate) async fn check_truncated_copies(&self, clip: &CheckedClip) -> Result<(), EditorError> {
         let Some(current) = &clip.current else { return Ok(()) };
         for (file, stored) in [(&clip.original, Some(current)), (&clip.low_rendition, current.low_rendition.as_deref())]
         {
-            // A rendition that no origin has must remain replaceable.
             if let (Some(file), Some(stored)) = (file, stored)
                 && file.has_unstated_length
-                && file.summary.media_type == stored.media_type
-                && file.summary.size_bytes < stored.size_bytes
-                && let Ok(content) = self.download_clip(stored).await
-                && std::fs::File::open(content.path()).and_then(|content| file.is_prefix_of(content)).unwrap_or(false)
+                && !file.is_stored_as(stored)
             {
-                let (sign, duration) =
-                    (TruncationSign::UnmarkedEnd(stored.media_type), file.summary.duration.unwrap_or_default());
-                let truncation = PossibleTruncation { path: file.path.clone(), sign, duration };
-                truncation.check_replacement(Some(stored)).map_err(EditorError::for_clip(&clip.clip_id))?;
+                let result = match file.last_block_time {
+                    Some(time) => self.check_last_block_time(file, time, stored).await,
+                    None => self.check_prefix(file, stored).await,
+                };
+                result.map_err(EditorError::for_clip(&clip.clip_id))?;
             }
         }
         Ok(())
     }
+
+    /// Refuses a `file` that is a prefix of `stored`. A rendition that no origin has must remain replaceable.
+    async fn check_prefix(&self, file: &MediaFile, stored: &Clip) -> Result<(), DraftError> {
+        if file.summary.media_type == stored.media_type
+            && file.summary.size_bytes < stored.size_bytes
+            && let Ok(content) = self.download_clip(stored).await
+            && File::open(content.path()).and_then(|content| file.is_prefix_of(content)).unwrap_or(false)
+        {
+            check_unmarked_end(file, file.summary.duration.unwrap_or_default(), stored)?;
+        }
+        Ok(())
+    }
+
+    /// A `file` whose caption outlasts its last block at `time` can be cut, unless the blocks of `stored` end there too.
+    async fn check_last_block_time(&self, file: &MediaFile, time: Duration, stored: &Clip) -> Result<(), DraftError> {
+        let result = check_unmarked_end(file, time, stored);
+        if result.is_err()
+            && let Ok(content) = self.download_clip(stored).await
+            && let Ok(MediaFile { last_block_time: Some(stored_time), .. }) =
+                MediaFile::probe(content.path(), Geometry::for_clip_size(stored.size_bytes), None)
+            && stored_time.saturating_sub(time).as_secs_f64() <= MAX_DURATION_DIFFERENCE_S
+        {
+            return Ok(());
+        }
+        result
+    }
+}
+
+/// Refuses a `file` with media for `duration` if `stored` is longer.
+fn check_unmarked_end(file: &MediaFile, duration: Duration, stored: &Clip) -> Result<(), DraftError> {
+    let sign = TruncationSign::UnmarkedEnd(file.summary.media_type);
+    PossibleTruncation { path: file.path.clone(), sign, duration }.check_replacement(Some(stored)).map(drop)
 }
 
 /// Returns a container that marks its end, and can hold the codecs of a file of `media_type`.

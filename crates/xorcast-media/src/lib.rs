@@ -47,7 +47,10 @@ pub struct Media {
     pub has_unconfirmed_end: bool,
     /// The file is a Matroska file that states neither its size nor its duration, so a cut between elements leaves no sign.
     /// Or it is an FLV, ASF, Ogg, MXF or MPEG program stream file that neither states nor marks its end.
+    /// A Matroska file's duration does not count if it has a `last_block_time`.
     pub has_unstated_length: bool,
+    /// The time of a Matroska file's last block, if only a caption lasts from there to the stated duration.
+    pub last_block_time: Option<Duration>,
     /// The file is an MP4 initialization section, or was cut before its first fragment or whole frame.
     pub has_no_samples: bool,
     /// The file is known to have tracks, of which none is video.
@@ -68,6 +71,7 @@ impl From<MediaType> for Media {
             has_slow_start: false,
             has_unconfirmed_end: false,
             has_unstated_length: false,
+            last_block_time: None,
             has_no_samples: false,
             is_audio_only: false,
             start_offset: Duration::ZERO,

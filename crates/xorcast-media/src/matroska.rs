@@ -59,6 +59,10 @@ struct Walker<R> {
     tracks: Vec<Track>,
     last_block_track_number: u64,
     last_block_duration: Option<Duration>,
+    /// `None` in a block group until its block has been read.
+    last_block_time: Option<Duration>,
+    /// The latest end of a block that states its duration, as a caption does.
+    caption_end_time: Duration,
 }
 
 /// A file of one frame has no playback.
@@ -85,6 +89,8 @@ pub(crate) fn read_media(
         tracks: Vec::new(),
         last_block_track_number: 0,
         last_block_duration: None,
+        last_block_time: None,
+        caption_end_time: Duration::ZERO,
     };
     let mut position = 0;
     while position < walker.end {
@@ -99,16 +105,19 @@ pub(crate) fn read_media(
     let stated_s = (walker.stated_duration_ticks - first_ticks as f64) * walker.tick_ns as f64 * 1e-9;
     let stated_duration = Duration::try_from_secs_f64(stated_s).unwrap_or_default();
     let end_time = walker.last_time + walker.get_last_frame_duration();
-    let is_short = stated_duration.saturating_sub(end_time) > DURATION_TOLERANCE;
+    let is_early = |time| stated_duration.saturating_sub(time) > DURATION_TOLERANCE;
+    let is_short = is_early(end_time.max(walker.caption_end_time));
+    let ends_with_caption = is_early(end_time) && !is_short && position >= walker.end;
     let has_unconfirmed_end = walker.is_live_recording && (position < walker.end || is_short);
     let duration = if has_unconfirmed_end { walker.last_time } else { stated_duration.max(walker.last_time) };
     let is_valid = !duration.is_zero() && duration <= MAX_DURATION;
     let playback = is_valid.then(|| walker.order.build_playback(geometry, duration).0);
-    let has_unstated_length = walker.is_live_recording && stated_duration.is_zero();
+    let has_unstated_length = walker.is_live_recording && (stated_duration.is_zero() || ends_with_caption);
     Ok(Media {
         playback,
         has_unconfirmed_end,
         has_unstated_length,
+        last_block_time: ends_with_caption.then_some(walker.last_time),
         is_audio_only: !walker.has_video,
         ..media_type.into()
     })
@@ -133,7 +142,7 @@ impl<R: Read + Seek> Walker<R> {
         }
         let is_number = *header.size <= MAX_NUMBER_BYTES;
         if matches!(header.id, BlockGroup::ID | SimpleBlock::ID) {
-            self.last_block_duration = None;
+            (self.last_block_time, self.last_block_duration) = (None, None);
         } else if header.id == TrackEntry::ID {
             self.tracks.push(Track::default());
         }
@@ -185,6 +194,7 @@ impl<R: Read + Seek> Walker<R> {
                 let read_time = if time <= self.analysis_duration { Duration::ZERO } else { time };
                 self.order.record_samples(self.recorded_end..end, |_| read_time);
                 (self.recorded_end, self.last_time) = (end, self.last_time.max(time));
+                self.last_block_time = Some(time);
             }
             Void::ID => self.recorded_end = end,
             // Only the segment's children have IDs of 4 bytes. A player reads the cues and tags when it opens the file.
@@ -193,6 +203,9 @@ impl<R: Read + Seek> Walker<R> {
                 self.recorded_end = end;
             }
             _ => {}
+        }
+        if let Some((time, duration)) = self.last_block_time.zip(self.last_block_duration) {
+            self.caption_end_time = self.caption_end_time.max(time + duration);
         }
         let position = self.reader.stream_position()?;
         self.reader.seek_relative(end as i64 - position as i64)?;

@@ -254,6 +254,7 @@ pub(crate) fn read_movie(
                 start_offset: movie.get_start_offset(),
                 frames_duration: None,
                 has_unstated_length: false,
+                last_block_time: None,
                 playback: Some(playback),
                 has_slow_start: (!is_in_file_order || is_first_segment_large)
                     && !movie.tracks.values().any(|track| track.start_delay > MAX_TRACK_DELAY),

@@ -304,7 +304,6 @@ fn gap_of_all_streams_that_is_shorter_than_their_skew_is_a_discontinuity() {
 
 /// journal/bug-long-caption-looks-truncated.md
 #[test]
-#[should_panic(expected = "known bug: a caption that outlasts the video counts as a truncation")]
 fn piped_matroska_file_whose_caption_outlasts_the_video_is_complete() {
     let directory = tempfile::tempdir().unwrap();
     std::fs::write(directory.path().join("a.srt"), "1\n00:00:03,000 --> 00:00:06,000\nCAPTION\n").unwrap();
