@@ -6,8 +6,7 @@ pub(crate) const START_CODE_PREFIX: [u8; 3] = [0, 0, 1];
 ///
 /// The codec need not be known: no value that starts a key frame of one codec starts a dependent frame of another.
 pub(crate) fn detect_key_frame(frame_start: &[u8]) -> Option<bool> {
-    let mut codes = frame_start.windows(4).filter(|code| code.starts_with(&START_CODE_PREFIX));
-    codes.find_map(|code| match code[3] {
+    list_start_codes(frame_start).find_map(|code| match code {
         // The access unit delimiter and the supplemental information of H.264 and of H.265.
         0x09 | 0x06 | 0x46 | 0x4e => None,
         // An IDR slice or a sequence parameter set of H.264.
@@ -16,4 +15,18 @@ pub(crate) fn detect_key_frame(frame_start: &[u8]) -> Option<bool> {
         0x40 | 0xb0 | 0xb3 => Some(true),
         _ => Some(false),
     })
+}
+
+/// Returns whether a key frame is an H.264 recovery point, which is no IDR frame, or `None` if `frame_start` ends too
+/// early to tell.
+pub(crate) fn detect_recovery_point(frame_start: &[u8]) -> Option<bool> {
+    list_start_codes(frame_start).find_map(|code| match code {
+        // The access unit delimiter, the supplemental information and the parameter sets.
+        0x09 | 0x06 | 0x27 | 0x47 | 0x67 | 0x28 | 0x48 | 0x68 => None,
+        _ => Some(matches!(code, 0x01 | 0x21 | 0x41 | 0x61)),
+    })
+}
+
+fn list_start_codes(bytes: &[u8]) -> impl Iterator<Item = u8> {
+    bytes.windows(4).filter(|code| code.starts_with(&START_CODE_PREFIX)).map(|code| code[3])
 }

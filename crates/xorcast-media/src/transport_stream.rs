@@ -10,7 +10,7 @@ use xorcast_proto::transport_stream::{M2TS_PREFIX_BYTES, SIGNATURE_BYTES, find_p
 use xorcast_proto::{Geometry, MediaType};
 
 use crate::audio_continuity::AudioContinuity;
-use crate::key_frame::{START_CODE_PREFIX, detect_key_frame};
+use crate::key_frame::{START_CODE_PREFIX, detect_key_frame, detect_recovery_point};
 use crate::segment::Counter;
 use crate::zero_runs::list_zero_runs;
 use crate::{MAX_DURATION, MAX_PADDING_BYTES, Media, MediaError, ReadOrder, SeekPoints, SegmentSummary, read_range};
@@ -56,11 +56,13 @@ struct Timeline {
     points: Vec<(u64, u64)>,
     /// For each key frame, the offset of the last program table before it, and its presentation time in ticks.
     seek_points: Vec<(u64, u64)>,
+    /// Those of `seek_points` that are H.264 recovery points.
+    recovery_points: BTreeSet<(u64, u64)>,
     /// The offsets of the seek points at which the timestamps are discontinuous.
     restart_offsets: Vec<u64>,
     /// A packet since the last discontinuity has had the random access indicator.
     marks_key_frames: bool,
-    /// The seek point and the first bytes of the last frame, until they tell whether it is a key frame.
+    /// The seek point and the first bytes of the last frame, until they tell its type.
     unclassified_frame: Option<((u64, u64), Vec<u8>)>,
     /// The continuity counters.
     counter: Counter,
@@ -122,8 +124,12 @@ impl Timeline {
     fn classify_frame(&mut self, bytes: &[u8]) {
         let Some((point, mut frame_start)) = self.unclassified_frame.take() else { return };
         frame_start.extend(bytes);
-        match detect_key_frame(&frame_start) {
-            Some(true) => self.seek_points.push(point),
+        if self.seek_points.last() != Some(&point) && detect_key_frame(&frame_start) == Some(true) {
+            self.seek_points.push(point);
+        }
+        let is_key_frame = self.seek_points.last() == Some(&point);
+        match if is_key_frame { detect_recovery_point(&frame_start) } else { detect_key_frame(&frame_start) } {
+            Some(true) => _ = self.recovery_points.insert(point),
             None if frame_start.len() < MAX_FRAME_HEADER_BYTES => self.unclassified_frame = Some((point, frame_start)),
             _ => {}
         }
@@ -198,11 +204,12 @@ fn collect_seek_points(timelines: &BTreeMap<u16, Timeline>) -> SeekPoints {
     let duration = video.select_longest(timelines).get_duration();
     points.retain(|&(_, ticks)| ticks == 0 || convert_ticks(ticks) < duration);
     points.dedup_by(|next, previous| next.0 <= previous.0 || next.1 <= previous.1);
-    SeekPoints {
-        starts: points.into_iter().map(|(offset, ticks)| (offset, convert_ticks(ticks))).collect(),
-        restart_offsets: video.restart_offsets.clone(),
-        duration,
-    }
+    let [starts, recovery_points] = [false, true].map(|is_recovery_point| {
+        let points =
+            points.iter().filter(|point| (point.0 > 0 && video.recovery_points.contains(point)) == is_recovery_point);
+        points.map(|&(offset, ticks)| (offset, convert_ticks(ticks))).collect()
+    });
+    SeekPoints { starts, recovery_points, restart_offsets: video.restart_offsets.clone(), duration }
 }
 
 /// Only the last packet of a frame has an adaptation field that is longer than its flags require.
@@ -350,7 +357,8 @@ fn scan_packets(
             timeline.seek_points.extend((is_marked || is_restart).then_some(point));
             timeline.marks_key_frames = is_marked || (timeline.marks_key_frames && !is_restart);
             timeline.unclassified_frame =
-                (timeline.is_video && !timeline.marks_key_frames).then(|| (point, Vec::new()));
+                (timeline.is_video && !is_restart && (is_marked || !timeline.marks_key_frames))
+                    .then(|| (point, Vec::new()));
             timeline.classify_frame(skip_pes_header(payload));
         }
         if let Some(timeline) = timelines.get_mut(&packet.pid().into())

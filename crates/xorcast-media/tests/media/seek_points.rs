@@ -82,8 +82,23 @@ fn extents_that_were_split_for_other_reasons_are_no_seek_points() {
 
 /// journal/bug-open-gop-seek-hangs.md
 #[test]
-#[should_panic(expected = "known bug: a frame that is not IDR is a seek point")]
 fn open_groups_of_pictures_have_no_seek_points() {
     let bytes = encode_file("a.ts", "-c:v libx264 -g 25 -sc_threshold 0 -x264-params open-gop=1");
     assert_eq!(list_times_s(&list_seek_points(&bytes)), [0.0], "known bug: a frame that is not IDR is a seek point");
+}
+
+#[test]
+fn manifest_stores_recovery_points_apart_from_idr_frames() {
+    for parameter in ["open-gop=1", "intra-refresh=1"] {
+        let marked =
+            encode_file("a.ts", &format!("-c:v libx264 -g 25 -sc_threshold 0 -x264-params {parameter}")).repeat(2);
+        let points = list_seek_points(&marked);
+        assert_eq!((list_times_s(&points), points.recovery_points.len()), (vec![0.0, 4.0], 6), "{parameter}");
+        let mut unmarked = marked.clone();
+        for packet in unmarked.chunks_mut(188).filter(|packet| packet[3] & 0x20 != 0 && packet[4] > 0) {
+            packet[5] &= !0x40;
+        }
+        assert_eq!(list_seek_points(&unmarked), points, "{parameter}");
+        assert_eq!(SeekPoints::from_playback(&build_manifest(&marked).playback.unwrap()), Some(points), "{parameter}");
+    }
 }

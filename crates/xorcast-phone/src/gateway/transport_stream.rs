@@ -40,9 +40,13 @@ pub(super) async fn serve_playlist(request: &Parts, mut reader: VersionReader) -
     };
     let is_complete = reader.data.is_complete();
     let mut points = find_seek_points(&reader.data, is_complete, (size_bytes, duration), stride).await?;
+    let is_video_element = request.headers.get("sec-fetch-dest").is_some_and(|value| value == "video");
+    // Other players would wait for the whole range between two IDR frames, which can be the whole clip.
+    if !is_video_element {
+        points.merge_recovery_points();
+    }
     let offsets = points.starts.iter_mut().map(|(offset, _)| offset).chain(&mut points.restart_offsets);
     offsets.for_each(|offset| *offset -= *offset / stride * (stride - PACKET_BYTES));
-    let is_video_element = request.headers.get("sec-fetch-dest").is_some_and(|value| value == "video");
     let playlist = format_playlist(name, &points, end, is_video_element, is_complete);
     let builder = start_response(StatusCode::OK, MediaType::HlsPlaylist.as_str());
     Ok(builder.body(build_full_body(playlist)).expect(VALID_HEADERS))
@@ -107,6 +111,7 @@ async fn find_seek_points(
     };
     points.duration = points.duration.max(end.1);
     if verified_bytes < end.0 || points.starts.is_empty() {
+        points.merge_recovery_points();
         let start = points.starts.pop().unwrap_or_default();
         points.starts.extend(estimate_starts(start, (end.0, points.duration), stride));
     }

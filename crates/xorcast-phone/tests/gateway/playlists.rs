@@ -6,8 +6,12 @@ const KEY_FRAME_INTERVALS: [&str; 3] = ["1.000000,", "4.000000,", "2.000000,"];
 
 /// The video lasts 7 s, and has [`KEY_FRAME_INTERVALS`].
 fn encode_transport_stream() -> Vec<u8> {
+    encode_with_options("-force_key_frames 1,5")
+}
+
+fn encode_with_options(options: &str) -> Vec<u8> {
     let arguments =
-        "-v error -f lavfi -i testsrc2=d=7:s=160x90 -c:v libx264 -force_key_frames 1,5 -sc_threshold 0 -f mpegts -";
+        format!("-v error -f lavfi -i testsrc2=d=7:s=160x90 -c:v libx264 {options} -sc_threshold 0 -f mpegts -");
     let output = std::process::Command::new("ffmpeg").args(arguments.split(' ')).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     output.stdout
@@ -134,4 +138,31 @@ async fn playlist_of_an_open_download_is_exact_for_a_clip_of_an_earlier_release(
         KEY_FRAME_INTERVALS,
         "known bug: a manifest of an earlier release has no seek points"
     );
+}
+
+/// Returns the durations of over 1 s in the playlist of a clip with a recovery point every 2 s, and one IDR frame.
+async fn list_open_gop_durations_s(is_complete: bool, headers: &[(&str, &str)]) -> Vec<f64> {
+    let content = encode_with_options("-g 50 -x264-params open-gop=1");
+    let geometry = Geometry::for_clip_size(CLIP_BYTES as u64);
+    let media = xorcast_media::probe_media(&mut std::io::Cursor::new(&content), None, geometry).unwrap();
+    let playlist = fetch_playlist_with_playback(&content, media.playback.unwrap(), is_complete, headers).await;
+    assert_eq!(list_range_sizes(&playlist).iter().sum::<usize>(), content.len());
+    let parse_duration = |text: &str| text.trim_end_matches(',').parse::<f64>().unwrap().round();
+    list_durations(&playlist).into_iter().map(parse_duration).filter(|&duration_s| duration_s > 1.0).collect()
+}
+
+#[tokio::test]
+async fn video_element_seeks_only_to_idr_frames() {
+    for is_complete in [false, true] {
+        assert_eq!(list_open_gop_durations_s(is_complete, &[("sec-fetch-dest", "video")]).await, [7.0]);
+        assert_eq!(list_open_gop_durations_s(is_complete, &[]).await, [2.0; 3]);
+    }
+}
+
+/// journal/bug-open-gop-seek-hangs.md
+#[tokio::test]
+#[should_panic(expected = "known bug: hls.js seeks to a frame that is not IDR")]
+async fn script_player_seeks_only_to_idr_frames() {
+    let durations_s = list_open_gop_durations_s(true, &[("sec-fetch-dest", "empty")]).await;
+    assert_eq!(durations_s, [7.0], "known bug: hls.js seeks to a frame that is not IDR");
 }
