@@ -12,6 +12,6 @@ last 8 KiB or more of the frames. Placeholder sizes, padding and trailers pass. 
 **Cost.** One read per chunk. A recording that was stopped within a frame must be remuxed, as the error says.
 
 **Limits.** A piped file states no size, frame count or index. If it is cut between two frames, it has the bytes of a shorter recording, so no check can tell them apart.
-Up to three further bytes, or zeros, pass as a trailer. [Other opaque containers](bug-truncated-opaque-video-replaces.md) are not checked.
+Up to three further bytes, or zeros, pass as a trailer. [Other opaque containers](bug-truncated-opaque-video-replaces.md) have their own checks.
 
 **Tests.** `avi` in xorcast-media. The three tests of truncated files failed without the fix.

@@ -87,6 +87,11 @@ pub enum DraftError {
         "{cause}, but the current version lasts {current_s:.1} s; if the file is complete, publish a copy without that sign, or take the clip down first"
     )]
     Truncated { cause: PossibleTruncation, current_s: f64 },
+    #[error(
+        "{} may be truncated: it does not mark its end, and its bytes are the start of the current version; if the file is complete, convert it to MP4, or take the clip down first",
+        .0.display()
+    )]
+    PrefixOfCurrent(PathBuf),
     #[error("cannot write a temporary file: {0}")]
     TemporaryFile(std::io::Error),
     #[error(transparent)]

@@ -76,6 +76,10 @@ impl Editor {
             && let Ok(content) = self.download_clip(stored).await
             && File::open(content.path()).and_then(|content| file.is_prefix_of(content)).unwrap_or(false)
         {
+            // The duration of opaque content is not read from the file.
+            if stored.media_type == MediaType::Opaque {
+                return Err(DraftError::PrefixOfCurrent(file.path.clone()));
+            }
             check_unmarked_end(file, file.summary.duration.unwrap_or_default(), stored)?;
         }
         Ok(())

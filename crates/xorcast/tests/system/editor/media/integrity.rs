@@ -395,6 +395,36 @@ async fn prefix_of_a_matroska_file_without_a_duration_does_not_replace_it() -> R
     editor.run_line("replace goal recut.mkv").await.map(drop)
 }
 
+#[tokio::test]
+async fn program_stream_that_is_cut_between_packs_does_not_replace_its_source() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let editor = Editor::start().await?;
+    editor.create_video("goal.mpg", 2, "")?;
+    editor.run_ffmpeg("-i goal.mpg -t 1 -c copy recut.mpg -t 1 recut.mp4")?;
+    fs::write(editor.get_path("cut.mpg"), &fs::read(editor.get_path("goal.mpg"))?[..16 << 10])?;
+    editor.run_line("publish goal.mpg").await?;
+    editor.assert_failures(&[("replace goal cut.mpg", "the start of the current version")]).await;
+    editor.run_line("replace goal recut.mpg").await?;
+    editor.run_line("replace goal recut.mp4").await.map(drop)
+}
+
+#[tokio::test]
+async fn piped_matroska_file_with_a_long_caption_replaces_its_source_unless_it_is_cut() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let editor = Editor::start().await?;
+    editor.write_file("text.srt", "1\n00:00:01,000 --> 00:00:06,000\nCAPTION\n")?;
+    editor.create_video("goal.mkv", 4, "-i text.srt -g 25")?;
+    editor.run_ffmpeg("-i goal.mkv -map 0 -c copy -seekable 0 piped.mkv")?;
+    let bytes = fs::read(editor.get_path("piped.mkv"))?;
+    let cluster_offset = bytes.windows(4).rposition(|id| id == b"\x1f\x43\xb6\x75").unwrap();
+    fs::write(editor.get_path("cut.mkv"), &bytes[..cluster_offset])?;
+    for line in ["publish goal.mkv", "replace goal piped.mkv", "replace goal piped.mkv"] {
+        editor.run_line(line).await?;
+        editor.assert_failures(&[("replace goal cut.mkv", "may be truncated")]).await;
+    }
+    Ok(())
+}
+
 /// journal/bug-cut-matroska-without-duration.md
 #[tokio::test]
 #[should_panic(expected = "known bug: a cut export replaces a complete version")]
