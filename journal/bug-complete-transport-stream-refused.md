@@ -18,9 +18,10 @@ MP4, as the error says. Only decoding the frame can tell it from a cut file.
 | --- | --- |
 | Decoding with rust_h264 0.6 | It reports no error for 1,750 of 2,340 cuts |
 | The same, and the picture must not depend on appended bytes | It accepts all 96 whole frames, but also 20 of the cuts, most of them with several slices. It reads neither 4:4:4, H.265 nor MPEG-2, which is ffmpeg's default. |
+| Decoding with openh264 0.9 | For progressive 8-bit 4:2:0 H.264, it accepts the 3 whole streams and none of 1,703 cuts. It rejects whole interlaced, 4:2:2, 4:4:4 and 10-bit streams, and reads no other codec. It was not adopted: it adds a C++ decoder to every build for a part of this bug. |
 | `ffmpeg -xerror -err_detect explode` | It finds 100 of 100 cuts of H.264 and of MPEG-2, but 38 of H.265. The command does not depend on ffmpeg. |
 
-Refusing only a prefix of the current version would accept a cut copy of a new export. Left to try: a decoder for each codec that reports missing macroblocks.
+Refusing only a prefix of the current version would accept a cut copy of a new export. Left to do: openh264, and a decoder for each other codec that reports missing macroblocks.
 
 **Tests.** In `file_ends` of `xorcast-media`, `pes_length_or_later_audio_confirms_a_frame_that_fills_its_last_packet` failed without the fix.
 `silent_video_without_pes_lengths_is_complete_if_it_fills_its_last_packet` is expected to fail.

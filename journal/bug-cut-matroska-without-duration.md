@@ -10,7 +10,9 @@ An independent model tester (clients) replaced 10 s of ffmpeg's piped output wit
 
 **Cost.** The command downloads a larger rendition of the same type. It skips the check if no origin sends it.
 
-**What remains.** A new export that is cut between clusters has the bytes of a complete shorter recording. Refusing it, as for fragmented MP4, would also refuse every shorter browser recording. That was not tried.
+**No further fix is possible.** A complete export of 2 s has exactly the bytes of an export of 4 s that stopped after the cluster that ends at 2 s. The current version and the command
+are the same in both cases, so a check that refuses the cut file also refuses the complete one, and with it every shorter browser recording.
+`complete_webm_without_a_duration_has_the_same_bytes_as_a_longer_one_that_was_cut` in xorcast-media shows this.
 
 **Tests.** The system test `prefix_of_a_matroska_file_without_a_duration_does_not_replace_it` failed without the fix.
 `new_matroska_export_without_a_duration_is_refused_if_cut_between_clusters` is expected to fail.

@@ -8,6 +8,12 @@ with other offsets, had that error only after a seek.
 
 **Cause.** Such a manifest has no seek points. `clip segment ID` adds them, which makes phones download the clip's pieces again, so it is not automatic.
 
-**Failed attempts.** The three designs in the linked file, which need no seek points. Left to try: seek points from the origin, which changes the protocol.
+**Failed attempts.** The three designs in the linked file, which need no seek points.
+
+**No fix is possible on the phone alone.** Two clips can have the same size, duration and first half, but other key frames in the second. Their manifests of 0.3 differ only in
+hashes, so no playlist is exact for both until those bytes arrive. `clips_with_the_same_downloaded_prefix_can_need_different_playlists` shows such a pair. Waiting for the bytes
+would stop every such clip from playing during its download.
+
+Left to try: seek points from the origin, which changes the protocol.
 
 **Test.** `playlist_of_an_open_download_is_exact_for_a_clip_of_an_earlier_release` in xorcast-phone is expected to fail.

@@ -226,6 +226,16 @@ fn piped_webm_recut_has_the_same_bytes_as_an_export_that_was_cut_between_cluster
     assert!(probe_bytes(&export[..recut.len()]).unwrap().has_unconfirmed_end);
 }
 
+/// No check can accept the complete file and refuse the cut one (journal/bug-cut-matroska-without-duration.md).
+#[test]
+fn complete_webm_without_a_duration_has_the_same_bytes_as_a_longer_one_that_was_cut() {
+    let [short, long] = [2, 4].map(|end_s| {
+        encode_file("a.webm", &format!("-vf trim=end={end_s} -c:v libvpx -g 25 -threads 1 -bitexact -live 1"))
+    });
+    assert!(long.strip_prefix(&short[..]).is_some_and(|rest| rest.starts_with(b"\x1f\x43\xb6\x75")));
+    assert!(probe_bytes(&short).unwrap().has_unstated_length);
+}
+
 /// Asserts that `bytes`, at most the first half of a Matroska file of 4 s, have the duration of their frames.
 fn assert_matroska_is_truncated(bytes: &[u8]) {
     let media = probe_bytes(bytes).unwrap();

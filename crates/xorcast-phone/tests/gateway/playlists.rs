@@ -166,3 +166,16 @@ async fn script_player_seeks_only_to_idr_frames() {
     let durations_s = list_open_gop_durations_s(true, &[("sec-fetch-dest", "empty")]).await;
     assert_eq!(durations_s, [7.0], "known bug: hls.js seeks to a frame that is not IDR");
 }
+
+/// No playlist of the open download is exact for both (journal/bug-earlier-transport-stream-estimate.md).
+#[tokio::test]
+async fn clips_with_the_same_downloaded_prefix_can_need_different_playlists() {
+    let mut clips =
+        [5, 6].map(|time_s| encode_with_options(&format!("-preset ultrafast -qp 30 -force_key_frames 1,{time_s}")));
+    let size_bytes = clips[0].len().max(clips[1].len());
+    let null_packet = [&[0x47, 0x1f, 0xff, 0x10][..], &[0xff; 184]].concat();
+    clips.iter_mut().for_each(|clip| clip.extend(null_packet.repeat((size_bytes - clip.len()) / 188)));
+    assert!(clips[0].starts_with(&clips[1][..size_bytes / 2]));
+    assert_eq!(fetch_playlist(&clips[0], 7, false).await, fetch_playlist(&clips[1], 7, false).await);
+    assert_ne!(fetch_playlist(&clips[0], 7, true).await, fetch_playlist(&clips[1], 7, true).await);
+}
