@@ -6,6 +6,11 @@ An independent model tester (operator) enrolled three phones with 0.3.0, upgrade
 
 **Cause.** 0.3.0 did not record which token a phone uses, and `list_expected_phones` counts a phone without such a record until then.
 
-**Fix.** None was attempted. Omitting those phones would also omit every valid one that has not reconnected.
+**Partial fix.** A replica that rejects a revoked token records it for a phone without a recorded one. The phone no longer counts after its first attempt to connect.
 
-**Test.** None yet.
+**What remains.** A revoked phone that stays offline. For a revocation by ID, no exact answer is possible: token IDs are random, and 0.3.0 stored no phone's.
+So the state is the same whether the ID is that of phone 1, of phone 2 or of an unused token. Only `token revoke --file` knows the phone; passing that on needs a new API parameter, and was not built.
+
+**Rejected.** Omitting every phone without a recorded token would replace an error of one phone by one of all phones that have not reconnected.
+
+**Tests.** The system test `readiness_omits_a_revoked_phone_that_tries_to_reconnect` failed without the fix. `readiness_omits_a_revoked_phone_that_stays_offline` is expected to fail.

@@ -20,7 +20,7 @@ use xorcast_net::{
 };
 use xorcast_proto::{CoordinatorMessage, PhoneId, PhoneMessage};
 
-use crate::attendance::record_attendance;
+use crate::attendance::{record_attendance, record_revoked_phone};
 use crate::catalog_feed::CatalogFeed;
 use crate::context::Context;
 use crate::input_lag::measure_input_lag;
@@ -74,7 +74,10 @@ pub async fn serve_phones(
         let (context, acceptor, phone_runtime) = (context.clone(), acceptor.clone(), Handle::current());
         let catalog = catalog.clone();
         handshake_runtime.spawn(async move {
-            let authorize = |claims| Ok((context.check_revocation(&claims).and(claims.require_phone())?, claims));
+            let authorize = |claims| {
+                context.check_revocation(&claims).inspect_err(|_| record_revoked_phone(&context, claims))?;
+                Ok((claims.require_phone()?, claims))
+            };
             match acceptor.accept(stream, MAX_MESSAGE_BYTES, authorize).await {
                 Ok((identity, reader, writer)) => {
                     phone_runtime.spawn(serve_connection(context, catalog, identity, session, reader, writer));

@@ -43,6 +43,14 @@ impl VenueState {
         !self.get_period().has_crowd_departed && last_viewer_at.is_none_or(|time| now - time >= DEPARTURE_DURATION)
     }
 
+    pub fn get_match_end_time(&self) -> Timestamp {
+        self.totals.match_ended_at
+    }
+
+    pub fn has_unknown_token(&self, phone: PhoneId) -> bool {
+        self.phones.entries.contains_key(&phone) && !self.attendance.connections.contains_key(&phone)
+    }
+
     pub fn is_attendance_recorded(&self, phone: PhoneId, token_ids: TokenIds) -> bool {
         self.attendance.connections.get(&phone) == Some(&(self.get_period(), token_ids))
     }

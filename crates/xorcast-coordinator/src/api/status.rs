@@ -12,6 +12,7 @@ use xorcast_proto::PhoneId;
 use super::access::require_ready;
 use super::error::HttpError;
 use super::handler::{ContextState, JsonResult, query_state};
+use crate::attendance::wait_for_attendance;
 use crate::context::Context;
 use crate::origin_tokens::list_token_problems;
 use crate::problems::{describe_version, list_origin_versions, list_server_problems};
@@ -69,6 +70,7 @@ pub fn build_status(context: &Context) -> Status {
 }
 
 pub async fn get_placement_progress(State(context): ContextState) -> JsonResult<PlacementProgress> {
+    wait_for_attendance(&context).await;
     query_state(context, |_, state| state.get_placement_progress()).await
 }
 
@@ -76,6 +78,7 @@ pub async fn get_cell_readiness(State(context): ContextState) -> JsonResult<xorc
     // The query takes seconds of CPU time in a large venue, so only one runs at a time.
     static QUERY_LOCK: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
     let guard = QUERY_LOCK.lock().await;
+    wait_for_attendance(&context).await;
     query_state(context, move |context, state| {
         let _guard = guard;
         state.get_readiness(&context.config.venue)

@@ -26,3 +26,22 @@ async fn readiness_omits_a_phone_that_has_departed_or_is_revoked() {
     )
     .await;
 }
+
+#[tokio::test]
+async fn connected_phone_counts_as_soon_as_a_match_has_ended() {
+    run_cluster_script(
+        r#"
+        start_cluster
+        start_phone --no-radio
+        wait_until "xorcast readiness | grep '1 of 1 phones complete'"
+        for match_count in 1 2 3; do
+            xorcast phase live
+            watch_clip goal --retry 20
+            wait_until "call_api ${replica_urls[0]}/v1/matches | grep -o 'viewer_count.:1' | wc -l | grep -w $match_count"
+            xorcast phase placement
+            call_api ${replica_urls[0]}/v1/readiness | grep 'enrolled_phone_count.:1'
+        done
+        "#,
+    )
+    .await;
+}

@@ -125,6 +125,41 @@ async fn cluster_of_0_3_0_restarts_without_downloading_a_piece() {
     check_restart_with_details("0.3.0").await;
 }
 
+/// Revokes one of two phones that have not reconnected to a cluster without a recorded match, and then runs
+/// `later_script`. Returns the number of phones that `readiness` counts.
+async fn count_phones_after_revocation(later_script: &str) -> Value {
+    let _permit = crate::acquire_cluster_permit().await;
+    let directory = extract_archive("0.1.0");
+    assign_free_ports(directory.path());
+    let script = r#"
+        for index in 0 1 2; do xorcast coordinator --index $index & done
+        xorcast origin &
+        xorcast token recover > secrets/operator.token
+        until xorcast readiness | grep ' of 2 phones'; do sleep 0.2; done
+        xorcast token revoke --file phone-1.token
+    "#;
+    let last_script = "xorcast readiness --json > readiness.json; kill $(jobs -pr); wait";
+    run_script(directory.path(), &[script, later_script, last_script].join("\n"));
+    let report: Value = serde_json::from_slice(&fs::read(directory.path().join("readiness.json")).unwrap()).unwrap();
+    report["placement"]["enrolled_phone_count"].clone()
+}
+
+#[tokio::test]
+async fn readiness_omits_a_revoked_phone_that_tries_to_reconnect() {
+    let script = r#"
+        xorcast phone --token-file phone-1.token --data-directory phone-1 --no-radio < /dev/null &
+        timeout 30 bash -c "until xorcast readiness | grep ' of 1 phones'; do sleep 0.2; done" || true
+    "#;
+    assert_eq!(count_phones_after_revocation(script).await, 1);
+}
+
+/// journal/bug-readiness-counts-phone-revoked-after-upgrade.md
+#[tokio::test]
+#[should_panic(expected = "known bug: readiness counts a revoked phone")]
+async fn readiness_omits_a_revoked_phone_that_stays_offline() {
+    assert_eq!(count_phones_after_revocation("").await, 1, "known bug: readiness counts a revoked phone");
+}
+
 #[tokio::test]
 async fn stored_clips_get_segments() {
     let _permit = crate::acquire_cluster_permit().await;
