@@ -15,8 +15,8 @@ The first version also kept every known token, and revoked the returning origins
 **Rejected.** Revoking every child of a revoked token would lock out an operator who has replaced a token by its own child. So a revocation that the origin brings does not count,
 and a revocation after a restore first records its caller's token.
 
-**Cost.** Until an origin brings its record, `token list` shows that caller's token as its own issuer. A remembered origin token stays valid and listed, because an origin can be using it.
-[One case remains](bug-lost-caller-escapes-revocation.md).
+**Cost.** A remembered origin token stays valid and listed, because an origin can be using it.
+[A later fix covers another case](bug-lost-caller-escapes-revocation.md).
 
 **Test.** `remembered_tokens::revocation_before_the_return_of_an_origin_covers_its_tokens_except_the_callers` in xorcast-control and
 `operations::repeated_commands::revocation_after_a_restore_covers_the_tokens_of_returning_origins_except_its_caller` failed without the fix. The tester's script passes.

@@ -157,6 +157,11 @@ pub enum Command {
     },
     /// Records the staff tokens that an origin remembers, and revokes each unknown one whose issuer is revoked.
     MergeTokens(Vec<xorcast_api::RecordedToken>),
+    /// Precedes a `RevokeToken` while an origin can remember lost tokens, so that `MergeTokens` keeps its caller.
+    RecordCaller {
+        token_id: u64,
+        caller_id: u64,
+    },
 }
 
 /// A token's ID and its group's ID. Revoking either revokes the token.

@@ -201,6 +201,7 @@ impl VenueState {
                 self.merge_origin_memory(now, origin_index, revoked_token_ids, catalog)
             }
             Command::MergeTokens(ref tokens) => self.merge_tokens(tokens),
+            Command::RecordCaller { token_id, caller_id } => self.write_revisions.record_caller(token_id, caller_id),
             Command::ConfirmRestore => self.operations.is_restore_unconfirmed = false,
             Command::WhileIdle { ref command, pauses_admission } => {
                 return self.apply_while_idle(command, pauses_admission);

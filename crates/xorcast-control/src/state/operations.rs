@@ -79,8 +79,8 @@ impl VenueState {
         self.operations.staff_tokens.values().cloned().map(|(token, signer)| RecordedToken { token, signer }).collect()
     }
 
-    /// See [`Command::MergeTokens`]. Like a revocation, it keeps the callers, which are recorded as their own issuers,
-    /// and the tokens that the returning origins can be using.
+    /// See [`Command::MergeTokens`]. Like a revocation, it keeps the caller, and the tokens that the returning origins
+    /// can be using. Stored logs can also mark a caller as its own issuer.
     pub(super) fn merge_tokens(&mut self, tokens: &[RecordedToken]) {
         let new_tokens = Vec::from_iter(
             tokens.iter().map(|recorded| &recorded.token).filter(|token| !self.has_staff_token(token.token_id)),
@@ -92,14 +92,32 @@ impl VenueState {
             .map(|(token, _)| token)
             .filter(|token| token.token_id == token.issuer_token_id);
         let origin_tokens = new_tokens.iter().copied().filter(|token| token.scope == TokenScope::Origin);
-        let kept_token_ids = Vec::from_iter(callers.chain(origin_tokens).map(|token| token.token_id));
+        let mut kept_token_ids = Vec::from_iter(callers.chain(origin_tokens).map(|token| token.token_id));
         tokens.iter().for_each(|recorded| self.operations.insert_token(&recorded.token, recorded.signer));
+        kept_token_ids.extend(self.list_kept_callers());
         for token in new_tokens {
             if self.revoked_token_ids.contains(&token.issuer_token_id) && !kept_token_ids.contains(&token.token_id) {
                 let keeps_phone_tokens = !self.revoked_token_ids.contains(&get_phone_group_id(token.issuer_token_id));
                 self.revoke_token_tree(token.token_id, &kept_token_ids, keeps_phone_tokens);
             }
         }
+    }
+
+    /// Lists the recorded callers that no recorded revocation covers. One covers the descendants of its token, except
+    /// its caller and that one's descendants.
+    fn list_kept_callers(&self) -> Vec<u64> {
+        let tokens = &self.operations.staff_tokens;
+        let mut revocations = Vec::from_iter(self.write_revisions.list_callers());
+        revocations.retain(|(token_id, _)| self.revoked_token_ids.contains(token_id));
+        let is_kept = |&id: &u64| {
+            let lineage = std::iter::successors(Some(id), |id| Some(tokens.get(id)?.0.issuer_token_id));
+            // Issuers can form a cycle.
+            let lineage = lineage.take(tokens.len() + 1);
+            revocations.iter().all(|&(token_id, caller_id)| {
+                lineage.clone().find(|&id| id == token_id || id == caller_id) != Some(token_id)
+            })
+        };
+        revocations.iter().map(|&(_, caller_id)| caller_id).filter(is_kept).collect()
     }
 
     pub(super) fn apply_while_idle(

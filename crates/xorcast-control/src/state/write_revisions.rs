@@ -26,9 +26,26 @@ enum Target {
     Seats,
     Clip(String),
     Config,
+    /// See [`Command::RecordCaller`]. No write conflicts with it.
+    Revocation {
+        token_id: u64,
+        caller_id: u64,
+    },
 }
 
 impl WriteRevisions {
+    pub(super) fn record_caller(&mut self, token_id: u64, caller_id: u64) {
+        self.by_target.entry(Target::Revocation { token_id, caller_id }).or_insert(self.latest);
+    }
+
+    /// Lists the `token_id` and the `caller_id` of each recorded revocation.
+    pub(super) fn list_callers(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.by_target.keys().filter_map(|target| match *target {
+            Target::Revocation { token_id, caller_id } => Some((token_id, caller_id)),
+            _ => None,
+        })
+    }
+
     pub(super) fn check_conflicts(&self, command: &Command, base_revision: u64) -> Result<(), CommandError> {
         let is_newer = |target: &Target| {
             *self.by_target.get(target).or(self.rejected_targets.get(target)).unwrap_or(&self.default_revision)
@@ -41,6 +58,7 @@ impl WriteRevisions {
             Target::Seats => "the seat map".to_owned(),
             Target::Config => "the configuration".to_owned(),
             Target::Clip(clip_id) => format!("clip {clip_id:?}"),
+            Target::Revocation { token_id, .. } => format!("token {token_id}"),
         }))
     }
 

@@ -94,25 +94,11 @@ pub async fn list_revoked_ids(State(context): ContextState) -> Json<Vec<u64>> {
     Json(context.venue.read_state().get_revoked_token_ids().iter().copied().collect())
 }
 
-/// Records the caller's token if a restore can have lost it. An origin that returns with a token that is still unknown
-/// has it revoked with its issuer. Until then, the token counts as its own issuer.
-async fn record_lost_caller(context: &Context, caller: Claims) -> Result<(), HttpError> {
+/// A returning origin can show that the caller descends from `token_id`, which must not revoke it then.
+async fn record_caller(context: &Context, token_id: u64, caller_id: u64) -> Result<(), HttpError> {
     let origin_count = context.get_latest_config().origins.len() as u8;
-    let is_lost = {
-        let state = context.venue.read_state();
-        !state.has_staff_token(caller.id)
-            && (0..origin_count).any(|index| state.get_unmerged_restore_time(index).is_some())
-    };
-    if is_lost {
-        let token = StaffToken {
-            token_id: caller.id,
-            scope: TokenScope::Operator,
-            issuer_token_id: caller.id,
-            issued_at_unix_s: to_unix_seconds(get_timestamp()),
-            expires_at_unix_s: to_unix_seconds(caller.expires_at),
-        };
-        let signer = context.secrets.token_key.verifying_key().to_bytes();
-        wait_for_commit(context.proposer.commit_command(&Command::RecordToken { token, signer })).await?;
+    if (0..origin_count).any(|index| context.venue.read_state().get_unmerged_restore_time(index).is_some()) {
+        wait_for_commit(context.proposer.commit_command(&Command::RecordCaller { token_id, caller_id })).await?;
     }
     Ok(())
 }
@@ -139,7 +125,7 @@ pub async fn revoke_token(
         let reason = format!("cannot revoke token {token_id} while origin {index} uses it; put {TOKEN_REMEDY}");
         return Err(HttpError::new(StatusCode::CONFLICT, reason));
     }
-    record_lost_caller(&context, caller).await?;
+    record_caller(&context, token_id, caller.id).await?;
     let kept_token_ids = origin_tokens.iter().map(|&(_, origin_token_id)| origin_token_id).chain([caller.id]).collect();
     let Response::Revoked(revocation) = committer
         .commit_command(Command::RevokeToken { token_id, kept_token_ids, keeps_phone_tokens: keep_phone_tokens })

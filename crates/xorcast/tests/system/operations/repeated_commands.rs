@@ -224,3 +224,23 @@ async fn revocation_after_a_restore_covers_the_tokens_of_returning_origins_excep
     )
     .await;
 }
+
+#[tokio::test]
+async fn revocation_after_a_restore_covers_a_lost_token_that_revokes_another() {
+    run_cluster_script(
+        r#"
+        start_hosts
+        xorcast token issue operator > issuer.token; xorcast backup venue.backup
+        xorcast token issue operator --token-file issuer.token > child.token
+        for index in 0 1; do stop_process ${pids[origin-$index]}; done
+        restore_replicas venue.backup
+        for index in 0 1 2; do wait_for_replica $index; done
+        xorcast phase placement --token-file recovery.token
+        xorcast token revoke --file issuer.token
+        xorcast token revoke 9 --token-file child.token
+        for index in 0 1; do start_server origin-$index; done
+        timeout 30 bash -c 'until xorcast clip list --token-file child.token 2>&1 | grep revoked; do sleep 0.2; done'
+        "#,
+    )
+    .await;
+}
