@@ -29,6 +29,12 @@ fn merge_memory(state: &mut VenueState, origin_index: u8, lost_state: &VenueStat
     state.apply(&Command::MergeOriginMemory { now: NOW, origin_index, revoked_token_ids, catalog });
 }
 
+/// Applies the commands that the API commits for a revocation before the origins have returned.
+fn revoke_token(state: &mut VenueState, token_id: u64, caller_id: u64) {
+    state.apply(&Command::RecordCaller { token_id, caller_id });
+    state.apply(&Command::RevokeToken { token_id, kept_token_ids: vec![caller_id], keeps_phone_tokens: false });
+}
+
 fn list_revoked_tokens(state: &VenueState) -> Vec<u64> {
     (1..=5).filter(|id| state.get_revoked_token_ids().contains(id)).collect()
 }
@@ -62,14 +68,12 @@ fn late_revocation_covers_a_token_that_a_lost_one_has_issued_since_the_restore()
     assert!(state.get_revoked_token_ids().contains(&6));
 }
 
-/// See journal/bug-lost-caller-escapes-revocation.md. Token 4 was the caller of another revocation.
+/// Token 4 was the caller of another revocation.
 #[test]
-#[should_panic(expected = "token 4 is still valid")]
 fn late_revocation_covers_the_caller_of_another_revocation() {
     let (mut state, lost_state) = restore_backup();
-    record_token(&mut state, 4, 4);
-    state.apply(&Command::RevokeToken { token_id: 9, kept_token_ids: vec![4], keeps_phone_tokens: false });
-    state.apply(&Command::RevokeToken { token_id: 1, kept_token_ids: vec![], keeps_phone_tokens: false });
+    revoke_token(&mut state, 9, 4);
+    revoke_token(&mut state, 1, 0);
     merge_memory(&mut state, 0, &lost_state);
     assert!(list_revoked_tokens(&state).contains(&4), "token 4 is still valid");
 }
@@ -83,4 +87,24 @@ fn late_revocation_keeps_the_token_of_the_returning_origin() {
     state.apply(&Command::RevokeToken { token_id: 1, kept_token_ids: vec![], keeps_phone_tokens: false });
     merge_memory(&mut state, 0, &lost_state);
     assert!(!state.get_revoked_token_ids().contains(&6));
+}
+
+/// Token 6 is from after the restore, and its issuer is a lost token.
+#[test]
+fn late_revocations_have_the_effect_that_they_have_without_a_restore() {
+    let pairs = (1..=6).flat_map(|token_id| (0..=6).map(move |caller_id| (token_id, caller_id)));
+    let pairs = Vec::from_iter(pairs.filter(|(token_id, caller_id)| token_id != caller_id));
+    for (first, second) in pairs.iter().flat_map(|&first| pairs.iter().map(move |&second| (first, second))) {
+        let (mut state, lost_state) = restore_backup();
+        let mut expected = lost_state.clone();
+        for state in [&mut state, &mut expected] {
+            record_token(state, 6, 3);
+            revoke_token(state, first.0, first.1);
+        }
+        if !expected.get_revoked_token_ids().contains(&second.1) {
+            [&mut state, &mut expected].into_iter().for_each(|state| revoke_token(state, second.0, second.1));
+            (0..2).for_each(|origin_index| merge_memory(&mut state, origin_index, &lost_state));
+            assert_eq!(state.get_revoked_token_ids(), expected.get_revoked_token_ids(), "{first:?}, {second:?}");
+        }
+    }
 }
