@@ -98,8 +98,10 @@ impl Editor {
             if let Some((file, stored)) = clip.low_rendition.as_mut().zip(stored_low)
                 && file.is_stored_as(stored)
                 && file.has_duration_of(stored)
+                // A file with a duration has segments, unless it has been purged since the check.
+                && let Some(playback) = self.api.get_playback(stored.content).await?
             {
-                file.playback = self.api.get_playback(stored.content).await?;
+                file.playback = Some(playback);
             }
             let manifest = self.upload_files(&mut clip, &on_upload).await;
             manifest.map_err(EditorError::for_clip(&clip.clip_id.clone())).map(|manifest| (clip, manifest))

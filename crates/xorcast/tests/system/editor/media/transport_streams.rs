@@ -139,3 +139,26 @@ async fn low_rendition_may_include_the_gap_between_concatenated_recordings() -> 
     }
     Ok(())
 }
+
+/// journal/bug-republish-strips-low-segments.md
+#[tokio::test]
+async fn low_rendition_keeps_its_segments_if_its_stored_copy_is_purged_during_the_upload() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let editor = Editor::start().await?;
+    let (setup, api) = (&editor.cluster.setup, &editor.cluster.operator.api);
+    let library = xorcast_editor::Editor::new(&setup.config, &setup.issue_token(xorcast_net::Scope::Editor))?;
+    editor.create_video("goal.ts", 2, "-s 64x36 low.ts -s 80x44 better.ts")?;
+    editor.run_line("publish goal.ts --low-rendition low.ts").await?;
+    let expected = api.list_clips().await?.remove(0).low_rendition.unwrap();
+    let mut drafts = xorcast_editor::select_new_clips(&[editor.get_path("goal.ts")], &Default::default())?.drafts;
+    drafts[0].low_rendition = Some(editor.get_path("low.ts"));
+    let batch = library.check_drafts(drafts, false).await?;
+    editor.run_line("update goal --low-rendition better.ts").await?;
+    for phase in [xorcast_api::Phase::Live, xorcast_api::Phase::Placement] {
+        api.set_phase(phase).await?;
+    }
+    wait_until("the purge", TIMEOUT, async || Ok(api.get_playback(expected.content).await?.is_none())).await?;
+    let low = library.commit_batch(batch, drop).await?.remove(0).low_rendition.unwrap();
+    assert_eq!((low.duration_s, low.encoding_hash), (Some(2.0), expected.encoding_hash));
+    Ok(())
+}
