@@ -110,13 +110,17 @@ pub fn summarize_segment<F: Read + Seek>(
             Ok(Some(transport_stream::summarize_packets(file, size_bytes)?))
         }
         ((Signature::Boxes(_), size_bytes), Some(initialization)) => {
-            mp4::summarize_fragments(file, size_bytes, initialization)
+            mp4::summarize_fragments(file, size_bytes, Some(initialization))
         }
         ((Signature::Other(MediaType::Aac | MediaType::Mp3 | MediaType::Opaque), size_bytes), _) => {
             packed_audio::read_duration(file, size_bytes).map(|duration| duration.map(SegmentSummary::from))
         }
         _ => Ok(None),
     };
+    ignore_parse_error(result)
+}
+
+pub(crate) fn ignore_parse_error<T>(result: Result<Option<T>, MediaError>) -> Result<Option<T>, MediaError> {
     match result {
         Err(error @ (MediaError::Read(_) | MediaError::Mp4(Mp4Error::ZeroedSamples { .. }))) => Err(error),
         // `check_segment` decides what else is damage.

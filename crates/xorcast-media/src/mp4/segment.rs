@@ -9,7 +9,7 @@ use super::boxes::{Container, decode_box};
 use super::fragment::read_fragment;
 use super::recorder::SampleRecorder;
 use super::{Movie, Mp4Error, Trailer, find_index_end, read_body, read_header};
-use crate::segment::Counter;
+use crate::segment::{Counter, ignore_parse_error};
 use crate::{MediaError, ReadOrder, SegmentRole, SegmentSummary};
 
 pub(crate) fn check_segment_boxes(
@@ -34,20 +34,22 @@ pub(crate) fn check_segment_boxes(
         SegmentRole::Initialization if !has_movie => Err(Mp4Error::MissingMovie.into()),
         SegmentRole::Media if !has_media_data => Err(Mp4Error::NoSamples.into()),
         _ if needs_media_data => Err(Mp4Error::MissingMediaData.into()),
+        // A playlist uses such a file in byte ranges, which are not summarized.
+        _ if has_movie && has_media_data => ignore_parse_error(summarize_fragments(file, size_bytes, None)).map(drop),
         _ => Ok(()),
     }
 }
 
-/// Returns `None` for a segment without video and audio. `initialization` has the tracks' descriptions.
-pub(crate) fn summarize_fragments(
-    file: &mut (impl Read + Seek),
+/// Returns `None` for a segment without video and audio. `initialization`, or else `file`, describes the tracks.
+pub(crate) fn summarize_fragments<F: Read + Seek>(
+    file: &mut F,
     size_bytes: u64,
-    initialization: &mut (impl Read + Seek),
+    initialization: Option<&mut F>,
 ) -> Result<Option<SegmentSummary>, MediaError> {
     let order = ReadOrder::new(size_bytes);
     let mut recorder = SampleRecorder { order, size_bytes, sample_bytes: 0, earliest_time: Duration::MAX };
     let (mut movie, mut counter) = (Movie::default(), None::<Counter>);
-    visit_containers(initialization, Moov::KIND, |moov, _| {
+    visit_containers(initialization.unwrap_or(file), Moov::KIND, |moov, _| {
         movie = Movie::parse(moov, &mut recorder)?;
         Ok(())
     })?;

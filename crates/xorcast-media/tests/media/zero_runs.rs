@@ -46,3 +46,10 @@ fn padding_between_concatenated_transport_streams_is_no_damage() {
     let is_valid = |zero_count| probe_bytes(&[&bytes[..], &vec![0; zero_count], &bytes].concat()).is_ok();
     assert_eq!([4095, 8000, 8192].map(is_valid), [true, true, false]);
 }
+
+#[test]
+fn zeros_in_a_cmaf_file_with_its_own_initialization_section_are_damage() {
+    let bytes = encode_file("a.mp4", "-movflags empty_moov+cmaf -frag_duration 9000000");
+    let is_valid = |bytes| check_segment(&mut Cursor::new(bytes), MediaType::Mp4, SegmentRole::Initialization).is_ok();
+    assert_eq!([bytes.clone(), zero_middle(bytes)].map(is_valid), [true, false]);
+}
