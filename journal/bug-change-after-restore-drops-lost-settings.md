@@ -11,6 +11,8 @@ and `status` was silent. An origin whose own move was lost exits, and names its 
 `PUT /v1/config` and `config apply` send a whole file, so the cluster cannot tell a value that the operator has confirmed from one that was overlooked.
 
 **Left to try.** List the differences in `status` without applying them. The origin must then know that the new revision does not descend from its own.
+A full fix needs `config set` and `config move` to send the keys that they name, and each revision to carry those keys and the rank of its other settings.
+That has not been built: it changes the ranking on which the origins' files and [the deferred merge](deferred-merge.md) depend.
 
 **Workaround.** Start an origin before the first change, or repeat the lost changes.
 

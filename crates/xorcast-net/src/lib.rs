@@ -6,6 +6,7 @@ mod backoff;
 mod certificates;
 mod config;
 mod config_merge;
+mod config_offer;
 mod config_revision;
 mod connection;
 mod datagram;

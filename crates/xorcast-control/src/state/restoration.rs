@@ -116,6 +116,11 @@ impl VenueState {
         self.restoration.history_id
     }
 
+    /// Returns when the replicas recorded the last restore, or zero.
+    pub fn get_restore_time(&self) -> Timestamp {
+        self.restoration.skipped_at
+    }
+
     pub fn has_recorded_restore(&self, restored_at: Timestamp) -> bool {
         // The second is all that a state of format version 3 has.
         self.restoration.restore_ids.contains(&restored_at) || self.operations.restored_at == restored_at

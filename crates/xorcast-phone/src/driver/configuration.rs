@@ -64,9 +64,10 @@ impl Driver {
     /// The update is in effect before the connection's next message is read.
     pub(super) fn handle_config_update(&self, update: ConfigUpdate) -> Result<(), ConfigError> {
         let renewed_token = update.renewed_token.as_deref().map(Token::from);
-        self.replace_credentials(ClusterConfig::parse(&update.config)?, |cluster, token| {
-            select_token(cluster, token, renewed_token)
-        })
+        self.replace_credentials(
+            |current| current.apply_offer(&update.config),
+            |cluster, token| select_token(cluster, token, renewed_token),
+        )
     }
 
     /// Takes the app's `token`, and its `cluster` if that is later than the phone's, and connects with them at once.
@@ -80,25 +81,28 @@ impl Driver {
         if cluster.get_cluster_id() != current.cluster.get_cluster_id() {
             return Err(CredentialError::OtherCluster);
         }
-        self.replace_credentials(cluster, |cluster, current| select_token(cluster, &token, Some(current.clone())))?;
+        self.replace_credentials(
+            |current| Ok(if current.is_superseded_by(&cluster) { cluster } else { current.clone() }),
+            |cluster, current| select_token(cluster, &token, Some(current.clone())),
+        )?;
         self.delivery.lock().revoking_replicas.clear();
         self.update_status(|status| status.rejection = None);
         self.network_changes.send_replace(());
         Ok(())
     }
 
-    /// `choose_token` gets the later one of `offered` and the phone's configuration, and the phone's token.
+    /// `choose_config` gets the phone's configuration. `choose_token` gets its result, and the phone's token.
     fn replace_credentials(
         &self,
-        offered: ClusterConfig,
+        choose_config: impl FnOnce(&ClusterConfig) -> Result<ClusterConfig, ConfigError>,
         choose_token: impl FnOnce(&ClusterConfig, &Token) -> Token,
     ) -> Result<(), ConfigError> {
         // The lock orders the updates of several replicas.
         self.update_delivery(|delivery, _, _| {
             let current = self.get_credentials();
-            let cluster = if current.cluster.is_superseded_by(&offered) { offered } else { current.cluster.clone() };
+            let cluster = choose_config(&current.cluster)?;
             let token = choose_token(&cluster, &current.token);
-            if cluster.revision > current.cluster.revision || token != current.token {
+            if cluster != current.cluster || token != current.token {
                 let credentials = Credentials::new(cluster, token)?;
                 let ClusterConfig { venue, origins, trust, .. } = &credentials.cluster;
                 delivery.set_venue(venue, origins.len(), trust.origin_key);
@@ -115,18 +119,18 @@ impl Driver {
     }
 
     pub(super) async fn run_credential_writer(self: Arc<Self>, options: PhoneOptions) {
-        let (mut updates, mut saved) = (self.credentials.subscribe(), (options.cluster.revision, options.token));
+        let (mut updates, mut saved) = (self.credentials.subscribe(), (options.cluster, options.token));
         let (mut recreations, mut is_token_unsaved, mut has_failed) =
             (self.storage.recreations.subscribe(), false, false);
         loop {
             let is_recreated = tokio::select! {
-                _ = updates.wait_for(|latest| latest.cluster.revision != saved.0 || latest.token != saved.1) => false,
+                _ = updates.wait_for(|latest| latest.cluster != saved.0 || latest.token != saved.1) => false,
                 _ = recreations.changed() => true,
                 () = tokio::time::sleep(WRITE_RETRY_INTERVAL), if has_failed => false,
             };
             let (credentials, directory) = (self.get_credentials(), options.data_directory.clone());
             is_token_unsaved |= is_recreated || credentials.token != saved.1;
-            saved = (credentials.cluster.revision, credentials.token.clone());
+            saved = (credentials.cluster.clone(), credentials.token.clone());
             let result = run_blocking(move || save_credentials(&credentials, &directory, is_token_unsaved)).await;
             if let (Err(error), false) = (&result, has_failed) {
                 tracing::warn!(%error, "cannot store the cluster's configuration");

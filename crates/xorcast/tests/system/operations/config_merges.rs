@@ -116,3 +116,23 @@ async fn origin_whose_addition_was_lost_serves_a_match_alone_with_the_cap_of_the
     )
     .await;
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn phone_plays_from_an_origin_after_the_loss_and_after_the_recovery_of_its_move() {
+    run_restore_script(
+        r#"
+        publish_clip goal; publish_clip save; xorcast token issue phone --phone-id 1 > phone.token; xorcast backup venue.backup
+        start_phone --config hosts/app/cluster.toml --no-radio --quota-bytes 0
+        stop_process ${pids[origin-0]}; xorcast config move origin 0 127.0.0.2
+        for directory in phone hosts/origin-1/origin-1; do wait_until "grep -F 127.0.0.2 $directory/latest-cluster.toml"; done
+        stop_process ${pids[origin-1]}
+        restore_cluster 0 venue.backup; start_server origin-0; confirm_restore placement
+        watch_clip goal --retry 20
+        start_server origin-1; wait ${pids[origin-0]}; install_files origin-0; start_server origin-0
+        wait_until "call_api --connect-to ::127.0.0.2: ${origin_urls[0]}/readyz"; stop_process ${pids[origin-1]}
+        watch_clip save --retry 20
+        "#,
+    )
+    .await;
+}

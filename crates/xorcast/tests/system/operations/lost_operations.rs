@@ -377,7 +377,6 @@ async fn returning_origins_override_no_setting_that_a_command_has_confirmed() {
 /// See journal/bug-phones-keep-lost-revision.md.
 #[cfg(target_os = "linux")]
 #[tokio::test]
-#[should_panic(expected = "known bug: a phone keeps a revision that a restore has lost")]
 async fn phone_drops_the_move_of_an_origin_that_a_restore_has_lost() {
     let output = run_restore_script(
         r#"
