@@ -6,7 +6,8 @@ use std::time::Duration;
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 use tempfile::NamedTempFile;
 use xorcast_api::{
-    ApiClient, BatchPart, Clip, ClipDetails, ClipUpdate, Forecast, LowRendition, MAX_BODY_BYTES, Phase, Publication,
+    ApiClient, BatchPart, Clip, ClipDetails, ClipUpdate, Forecast, LowRendition, MAX_BODY_BYTES, MIN_COPY_COUNT, Phase,
+    Publication,
 };
 use xorcast_net::{ClusterConfig, ConfigError, Token};
 use xorcast_origin_client::Publisher;
@@ -41,15 +42,16 @@ pub struct Segmentation {
 impl Editor {
     /// `token` needs the editor's or the operator's scope.
     pub fn new(config: &ClusterConfig, token: &Token) -> Result<Self, ConfigError> {
-        // The publisher counts the copies, so an origin may stop between an upload and its commit.
-        let (api, publisher) =
-            (ApiClient::for_cluster(config, token)?.allow_single_copy(), Publisher::new(config, token)?);
+        let (api, publisher) = (ApiClient::for_cluster(config, token)?, Publisher::new(config, token)?);
+        // If the publisher counts the copies, an origin may stop between an upload and its commit. Otherwise the replicas
+        // count them, because `config` can lack an origin that has been added since.
+        let api = if config.origins.len() >= MIN_COPY_COUNT { api.allow_single_copy() } else { api };
         Ok(Self { api, max_body_bytes: MAX_BODY_BYTES, publisher, geometry: config.venue.geometry })
     }
 
     /// Commits a file that only one of several origins has stored.
     pub fn allow_single_copy(self) -> Self {
-        Self { publisher: self.publisher.allow_single_copy(), ..self }
+        Self { api: self.api.allow_single_copy(), publisher: self.publisher.allow_single_copy(), ..self }
     }
 
     /// Changes nothing. Either all `drafts` have a `file`, or none has.

@@ -52,7 +52,7 @@ pub async fn require_stored_files(
     let Some((hash, holders)) = survey.holders.first_key_value() else { return Ok(()) };
     let message = format!(
         "clip {:?}: {} of the {min_copy_count} required origins have confirmed a copy of its file; \
-        repeat the request, or add the header `{SINGLE_COPY_HEADER}: true`",
+        repeat the request, or add the header `{SINGLE_COPY_HEADER}: true` (`--allow-single-copy`)",
         files[hash],
         holders.len()
     );
