@@ -1,14 +1,16 @@
 # After a failover between origins, the cap cannot be raised during a match
 
-State: open
+State: fixed
 
 An independent model tester (core) found this regression of [the fix for moves](bug-move-stops-reached-origin.md). After phones had failed over from origin 0,
 `config set origin_mbit_s=24` timed out in `live`, "waiting for a phone to reach origin 0". It also did so after the network's repair, in the next match, without open requests. No request was late.
 
-**Cause.** `Dependency::PhoneContact` applies to restarts as well as to moves. Only a phone's fetch or the origin's restart ends it.
+**Cause.** `Dependency::PhoneContact` applied to restarts as well as to moves. Only a phone's fetch or the origin's restart ended it.
 
-**Not tried.** Exempting restarts, which briefly stops the only origin that phones reach, or pausing admission if no request is open.
+**Fix.** [Phones now try every origin](bug-move-trusts-untried-origin.md) before a change, which ends the dependency after a repair. While the partition lasts, the change commits when no request is open, and admission pauses for the restarts, as with a single origin.
 
-**Workaround.** Make the change in `closed`. `status` also suggests a restart of the unreached origin. The tester tried neither.
+**Rejected.** Exempting restarts would briefly stop the only origin that phones reach.
 
-**Test.** `cap_can_rise_during_a_match_after_a_failover` (xorcast-net) is expected to fail.
+**Cost.** During a partition, new requests are refused for the seconds of the restarts, and the change waits while any request is open.
+
+**Tests.** `cap_can_rise_during_a_match_after_a_failover` (xorcast-net) and the system test `cap_rises_during_a_match_although_phones_reach_only_one_origin` failed without the fix.

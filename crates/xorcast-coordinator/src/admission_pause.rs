@@ -41,7 +41,7 @@ pub async fn control_admission(context: &Context) -> Result<Infallible, ConfigEr
                     context.proposer.submit_command(&Command::ResumeAdmission { revision: target.revision }, drop);
                     false
                 }
-                Some((_, Some(Dependency::NoOpenRequest))) => true,
+                Some((_, Some(Dependency::NoOpenRequest | Dependency::PhoneContact(_)))) => true,
                 Some((_, Some(dependency))) if dependency.is_stall() => {
                     phase != Phase::Live && progress_time.elapsed() >= STALL_TIMEOUT
                 }

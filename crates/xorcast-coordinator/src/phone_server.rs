@@ -11,7 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::Instant;
 use xorcast_control::{Output, ReplicaInput, Session, SessionId};
 use xorcast_net::{
@@ -103,6 +103,7 @@ async fn serve_connection(
     let ((path, key), mut outputs) = (DatagramPath::generate(), Vec::new());
     let session = Arc::new(Mutex::new(Session::open(&context.config.venue, phone, session_id, &mut outputs)));
     let (path, channel_id) = (Arc::new(path), key.channel_id);
+    let reached_origins = watch::Sender::default();
     let connection = Connection {
         session: session_id,
         claims,
@@ -111,6 +112,7 @@ async fn serve_connection(
         path: path.clone(),
         router: session.clone(),
         datagram_permits: Arc::new(Semaphore::new(MAX_QUEUED_DATAGRAMS)),
+        reached_origins: reached_origins.clone(),
     };
     if !context.phones.insert_connection(phone, connection) {
         return;
@@ -119,7 +121,7 @@ async fn serve_connection(
     send_config(&context, &context.get_latest_config(), claims, &sender);
     context.deliver_session_outputs(&mut outputs).await;
     sender.send(&catalog.build_summary_message());
-    let result = forward_messages(&context, &catalog, &session, (reader, &sender), &path).await;
+    let result = forward_messages(&context, &catalog, &session, (reader, &sender), &path, &reached_origins).await;
     // `Ok` means that the sender has closed, which a timeout in a write also causes.
     if result.as_ref().err().is_none_or(|error| matches!(error.downcast_ref(), Some(ReceiveError::Io(_)))) {
         outputs.push(Output::Replica(ReplicaInput::ConnectionLost { phone, session: session_id }));
@@ -139,6 +141,7 @@ async fn forward_messages(
     session: &Mutex<Session>,
     (mut reader, sender): (MessageReader, &MessageSender),
     path: &DatagramPath,
+    reached_origins: &watch::Sender<Vec<bool>>,
 ) -> Result<(), Box<dyn Error + Send + Sync>> {
     let mut outputs = Vec::new();
     let mut closure = std::pin::pin!(sender.wait_until_closed());
@@ -158,6 +161,9 @@ async fn forward_messages(
             window_cost += get_message_cost(&message);
             if let PhoneMessage::Catalog(request) = message {
                 catalog.answer_request(context, request, sender);
+                continue;
+            } else if let PhoneMessage::ReachedOrigins(is_reached) = message {
+                _ = reached_origins.send(is_reached);
                 continue;
             }
             session.lock().handle_message(message, &mut outputs)?;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use xorcast_control::{Session, SessionId, TokenIds};
 use xorcast_net::{Claims, DatagramPath, DatagramServer, MessageSender};
 use xorcast_proto::{CoordinatorMessage, PhoneId, PhoneMessage};
@@ -21,6 +21,8 @@ pub struct Connection {
     pub router: Arc<Mutex<Session>>,
     /// One for each datagram that may wait in a cell's mailbox. Further ones are dropped.
     pub datagram_permits: Arc<Semaphore>,
+    /// The latest [`PhoneMessage::ReachedOrigins`].
+    pub reached_origins: watch::Sender<Vec<bool>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -55,6 +57,10 @@ impl PhoneTable {
 
     pub fn has_datagram_path(&self, phone: PhoneId) -> bool {
         self.connections.read().by_phone.get(&phone).is_some_and(|connection| connection.path.get_address().is_some())
+    }
+
+    pub fn watch_reached_origins(&self, phone: PhoneId) -> Option<watch::Receiver<Vec<bool>>> {
+        Some(self.connections.read().by_phone.get(&phone)?.reached_origins.subscribe())
     }
 
     pub fn count_phones(&self) -> usize {

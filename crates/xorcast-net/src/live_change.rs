@@ -64,7 +64,8 @@ impl ClusterSurvey {
                              start {missing}, or set the phase to closed"
                         ));
                     }
-                    Some(Dependency::NoOpenRequest) | None => {}
+                    // The restart then waits for a time without open requests.
+                    Some(Dependency::NoOpenRequest | Dependency::PhoneContact(_)) | None => {}
                     other => dependency = other,
                 }
             }
@@ -309,15 +310,13 @@ mod tests {
         }
     }
 
-    /// journal/bug-unreached-origin-blocks-cap-raise.md
     #[test]
-    #[should_panic(expected = "known bug: an earlier failover blocks a higher cap")]
     fn cap_can_rise_during_a_match_after_a_failover() {
         let (current, survey) = create_failover_survey("NN NNN", 0, 99);
         let mut next = current.clone();
         next.venue.origin_mbit_s *= 2.0;
         let condition = survey.find_change_condition(&current, &next, true);
-        assert_eq!(condition, ChangeCondition::None, "known bug: an earlier failover blocks a higher cap");
+        assert_eq!(condition, ChangeCondition::None, "an earlier failover blocks a higher cap");
     }
 
     /// journal/bug-move-trusts-untried-origin.md

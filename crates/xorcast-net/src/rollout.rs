@@ -35,7 +35,7 @@ pub enum Dependency {
     #[error("phones to reconnect to {0}")]
     Reconnection(ServerId),
     /// See [`ClusterSurvey::is_unreached_origin`].
-    #[error("a phone to reach {0}, from which phones have failed over")]
+    #[error("a phone to reach {0}, to which phones have failed to connect")]
     PhoneContact(ServerId),
     /// The configuration has too few servers of the role for one to replace another.
     #[error("a time without open requests, because no other server replaces it")]

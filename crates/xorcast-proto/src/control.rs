@@ -94,6 +94,8 @@ pub enum PhoneMessage {
     RefreshAssignment { ticket_cell: CellId, quota_bytes: u64, options: EnrolmentOptions },
     /// To a new planner, after the `Resume` messages: the sharer can send these pieces, which it has fetched under grants.
     FetchedPieces { content: ContentId, pieces: PieceSet },
+    /// Answers `ProbeOrigins`: for each origin, whether the phone has connected.
+    ReachedOrigins(Vec<bool>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, IntoStaticStr)]
@@ -179,6 +181,10 @@ pub enum CoordinatorMessage {
     DelayedOrder {
         order: Order,
         delay: Duration,
+    },
+    /// The phone opens a connection to every origin's `fetch_address`, and answers after at most `timeout`.
+    ProbeOrigins {
+        timeout: Duration,
     },
 }
 

@@ -315,7 +315,7 @@ impl VenueState {
         (change_count <= self.changed_phones.len()).then(|| self.changed_phones.iter().copied().take(change_count))
     }
 
-    pub(crate) fn has_open_request(&self, phone: PhoneId) -> bool {
+    pub fn has_open_request(&self, phone: PhoneId) -> bool {
         self.open_requests
             .range(RequestId { phone, serial: Default::default() }..)
             .next()

@@ -11,8 +11,8 @@ use xorcast_api::{Phase, Problem};
 use xorcast_coding::VerifyingKey;
 use xorcast_control::{Command, CommandError, StoredConfig};
 use xorcast_net::{
-    ChangeCondition, ClusterConfig, ClusterSurvey, NodeReport, RESTART_TIMEOUT, ROLLOUT_POLL_INTERVAL, ServerRole,
-    build_client_tls, find_untrusted_server,
+    ChangeCondition, ClusterConfig, ClusterSurvey, Dependency, NodeReport, RESTART_TIMEOUT, ROLLOUT_POLL_INTERVAL,
+    ServerRole, build_client_tls, find_untrusted_server,
 };
 use xorcast_proto::{ContentId, Manifest, Signed};
 
@@ -20,6 +20,7 @@ use super::body::{BoundedList, MAX_LIST_LENGTH};
 use super::committer::Committer;
 use super::error::HttpError;
 use super::handler::{ContextState, JsonResult, fetch_survey, query_state, wait_for_commit};
+use super::origin_probe::find_unreached_origin;
 use super::origins::{create_unobserved_error, list_unobserved_origins};
 use crate::admission_pause::build_refusal_command;
 use crate::context::Context;
@@ -103,7 +104,13 @@ pub async fn set_config(
     let mut needs_idle_cluster = match survey.find_change_condition(&current, &next, phase == Phase::Live) {
         ChangeCondition::None => false,
         ChangeCondition::NoOpenRequest => true,
-        ChangeCondition::Wait(dependency) => return Err(HttpError::for_wait(dependency)),
+        ChangeCondition::Wait(dependency) => {
+            if let Dependency::PhoneContact(_) = dependency {
+                // After a repair, the probe is the contact.
+                find_unreached_origin(&context, &survey, [&current, &next]).await;
+            }
+            return Err(HttpError::for_wait(dependency));
+        }
         ChangeCondition::Unreachable(server) => {
             return Err(HttpError::for_unavailable_service(format!("{server} runs, but this replica cannot reach it")));
         }
@@ -118,6 +125,12 @@ pub async fn set_config(
         committer.conditions.manifest_key = Some((first_unchecked_content, next.trust.origin_key));
         check_trust(context.clone(), &current, next.clone()).await?;
         check_origin_tokens(&survey, &next)?;
+    }
+    if !needs_idle_cluster && let Some(origin) = find_unreached_origin(&context, &survey, [&current, &next]).await {
+        if origin.is_move && phase == Phase::Live {
+            return Err(HttpError::for_wait(Dependency::PhoneContact(origin.server)));
+        }
+        needs_idle_cluster = true;
     }
     let config = StoredConfig { revision: next.revision, text: next.to_toml() };
     let command = Command::SetConfig { config, needs_allocation: next.venue != current.venue };

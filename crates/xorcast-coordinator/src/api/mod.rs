@@ -11,6 +11,7 @@ mod error;
 mod exposition;
 mod handler;
 mod operations;
+mod origin_probe;
 mod origins;
 mod requests;
 mod restoration;

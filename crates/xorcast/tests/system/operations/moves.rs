@@ -224,3 +224,61 @@ async fn origin_of_another_protocol_is_not_alive_and_gets_no_vote() {
     "#;
     run_cluster_script(&format!("own_version={}{script}", xorcast_proto::wire::PROTOCOL_VERSION)).await;
 }
+
+/// The phone has a wrong address of origin `$unreached`.
+const START_WITH_UNREACHED_ORIGIN: &str = r#"
+    start_hosts
+    publish_clip goal
+    address=$(grep -Po '^fetch_address = "\K[^"]+' cluster.toml | sed -n $((unreached + 1))p)
+    sed -i "s/$address/${address/127.0.0.1/127.0.0.9}/" hosts/app/cluster.toml
+    for url in ${origin_urls[@]}; do wait_until "call_api $url/readyz"; done
+    xorcast token issue phone --phone-id 1 > phone.token
+    start_phone --config hosts/app/cluster.toml --quota-bytes 0 --no-radio
+    xorcast phase live
+"#;
+
+#[tokio::test]
+async fn origin_does_not_move_until_phones_reach_its_untried_replacement() {
+    let script = r#"
+        watch_clip goal --retry 20
+        expect_error 'a phone to reach origin 1' xorcast config move origin 0 127.0.0.2 --timeout 4s
+        watch_clip goal
+
+        stop_process $phone_pid; rm -r phone; start_phone --quota-bytes 0 --no-radio
+        watch_clip goal --retry 20
+        xorcast config move origin 0 127.0.0.2
+        wait ${pids[origin-0]}
+    "#;
+    run_cluster_script(&["unreached=1", START_WITH_UNREACHED_ORIGIN, script].concat()).await;
+}
+
+#[tokio::test]
+async fn cap_rises_during_a_match_although_phones_reach_only_one_origin() {
+    let script = r#"
+        # A failover soon after an origin's start does not count against it.
+        sleep 6
+        wait_until "call_api ${origin_urls[0]}/metrics | grep '^xorcast_origin_holds_lease 1'"
+        watch_clip goal --retry 20
+        wait_for_status 'failed over from origin 0'
+        xorcast config set origin_mbit_s=$(awk '/^origin_mbit_s/ { print 2 * $3 }' cluster.toml) --timeout 45s
+        publish_clip save
+        watch_clip save --retry 20
+    "#;
+    run_cluster_script(&["unreached=0", START_WITH_UNREACHED_ORIGIN, script].concat()).await;
+}
+
+#[tokio::test]
+async fn editor_whose_file_lacks_an_origin_still_needs_two_copies() {
+    run_cluster_script(
+        r#"
+        start_hosts
+        awk '/^\[/ { is_omitted = /origins/ && ++origin_count == 2 } !is_omitted' cluster.toml > editor.toml
+        publish_clip goal --config editor.toml
+        ls hosts/origin-1/origin-1/clips | grep .
+        stop_process ${pids[origin-1]}
+        expect_error '1 of the 2 required origins' publish_clip save --config editor.toml
+        publish_clip save --config editor.toml --allow-single-copy
+        "#,
+    )
+    .await;
+}
