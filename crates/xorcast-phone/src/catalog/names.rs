@@ -18,7 +18,8 @@ impl Catalog {
         if let Some((clip_id, extension)) = stem
             && self.find_listed_clip(clip_id).is_some_and(|clip| is_extension_of(extension, clip.original.media_type))
         {
-            return vec![clip_id];
+            // A clip with the ID `name` may be too new for the listing.
+            return vec![name, clip_id];
         }
         let mut directories = name.rmatch_indices('/').map(|(index, _)| &name[..index]);
         let is_playlist = stem.is_some_and(|(_, extension)| is_extension_of(extension, MediaType::HlsPlaylist));

@@ -169,3 +169,34 @@ async fn clip_with_pins_of_several_kinds_counts_once_against_the_size_limit() ->
     assert_eq!(fetch_statuses(&reads).await?, [200; CLIP_COUNT as usize]);
     Ok(())
 }
+
+/// journal/bug-stale-listing-serves-other-clip.md
+#[tokio::test]
+async fn unlisted_id_that_ends_with_an_extension_names_no_other_clip() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let cluster = start_cluster(1).await?;
+    let (mut options, is_link_up) = (cluster.build_app_options(PHONE, 0), watch::Sender::new(true));
+    for replica in &mut options.cluster.coordinators {
+        replica.phone_address = start_proxy(replica.phone_address.to_string(), is_link_up.subscribe()).await?.into();
+    }
+    let phone = Phone::start(options.clone()).await?;
+    cluster.operator.start_match().await?;
+    assert!(phone.get_catalog().wait_until_synchronized(TIMEOUT).await);
+    is_link_up.send_replace(false);
+    wait_until("the disconnection", TIMEOUT, async || Ok(phone.get_status().connected_replica_count == 0)).await?;
+    cluster.operator.publish_clips([generate_clip("0.webm", 7)]).await?;
+
+    let read_clip = async |name: &str| {
+        let response = build_loopback_client().get(format!("{}/clips/{name}", phone.get_gateway_url())).send().await?;
+        anyhow::Ok(response.error_for_status()?.bytes().await?)
+    };
+    let reconnect_phone = async {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        is_link_up.send_replace(true);
+        Ok(phone.update_credentials(options.cluster, options.token)?)
+    };
+    let (bytes, ()) = tokio::try_join!(read_clip("0.webm"), reconnect_phone)?;
+    assert!(bytes == generate_clip("", 7).content, "the name has served another clip");
+    assert!(read_clip("0.mp4").await? == generate_clip("", 0).content);
+    Ok(())
+}
