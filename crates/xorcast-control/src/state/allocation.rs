@@ -80,6 +80,12 @@ impl VenueState {
         Command::SetAllocation(self.create_allocation_job(parameters).compute_update())
     }
 
+    /// Returns a command that changes only the allocation's revision, so that every phone asks for its assignment.
+    pub(crate) fn repeat_allocation(&self) -> Command {
+        let update = AllocationUpdate { base_revision: self.allocation.revision, ..self.allocation.update.clone() };
+        Command::SetAllocation(Box::new(update))
+    }
+
     /// A new allocation waits for the end of a burst. It would send every phone an assignment and evict pieces, while
     /// the origin has no capacity to fill their space.
     pub(crate) fn is_in_burst(&self) -> bool {

@@ -101,13 +101,20 @@ impl VenueState {
     /// Returns the assignment of an enrolled phone, without a fill grant.
     pub fn get_assignment(&self, phone: PhoneId) -> Option<Assignment> {
         let entry = self.phones.entries.get(&phone)?;
+        // During a burst, the allocation still has the retired versions.
+        let retired_contents = self.list_retired_contents();
+        let mut entries = self.get_allocation().build_assignment(entry.role, entry.quota_bytes);
+        entries.retain(|entry| {
+            let index = retired_contents.partition_point(|range| range.end <= entry.layout.content);
+            retired_contents.get(index).is_none_or(|range| !range.contains(&entry.layout.content))
+        });
         Some(Assignment {
             role: entry.role,
             revision: self.allocation.revision,
             report_sequence: entry.report_sequence,
-            entries: self.get_allocation().build_assignment(entry.role, entry.quota_bytes),
+            entries,
             kept_lengths: Vec::new(),
-            retired_contents: self.list_retired_contents(),
+            retired_contents,
             fill_grant: None,
             first_live_content: self.is_match_in_progress().then_some(self.first_live_content),
             enrolment_serial: 0,
@@ -119,10 +126,10 @@ impl VenueState {
         self.phones.entries.get(&phone).map(|entry| (entry.role, entry.report_sequence))
     }
 
-    /// Returns the gaps between the content IDs that are current, allocated or requested, so purged versions are included.
-    fn list_retired_contents(&self) -> Vec<Range<ContentId>> {
+    /// Returns the gaps between the content IDs that are current or requested, so purged versions are included.
+    pub(crate) fn list_retired_contents(&self) -> Vec<Range<ContentId>> {
         let mut used_contents: Vec<_> = (self.catalog.versions.iter())
-            .filter(|&(&content, entry)| !entry.is_retired || self.allocation.get_clip(content).is_some())
+            .filter(|(_, entry)| !entry.is_retired)
             .map(|(&content, _)| content)
             .chain(self.open_requests.values().map(|request| request.content))
             .chain([self.catalog.next_content])

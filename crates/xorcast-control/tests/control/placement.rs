@@ -283,3 +283,31 @@ fn unallocated_clip_that_is_taken_down_is_retired_when_its_requests_end() {
     assert!(is_retired(&cluster));
     assert!(cluster.state.get_allocation_revision() > revision, "no phone is notified");
 }
+
+/// journal/bug-takedown-not-purged-under-load.md
+#[test]
+fn takedown_reaches_the_phones_once_while_other_requests_defer_the_allocation() {
+    let mut cluster = Cluster::start();
+    cluster.state.apply(&Command::SetPhase(Phase::Live));
+    let phone = cluster.state.list_phones()[0];
+    let mut expected = cluster.state.get_assignment(phone).unwrap();
+    let content = expected.entries.remove(0).layout.content;
+    let burst_s = cluster.parameters.forecast_burst_s as u64;
+    for serial in 1..=2 * burst_s + 5 {
+        cluster.send_request(0, serial, &format!("clip-{}", content.0 ^ 1));
+        cluster.advance_ms(500);
+        match serial {
+            1 => _ = cluster.state.apply(&Command::TakeDown { clip_ids: vec![format!("clip-{}", content.0)] }),
+            _ => cluster.send_to_planner(0, PhoneMessage::Close { serial: RequestSerial(serial - 1) }),
+        }
+        cluster.advance_ms(500);
+        assert_eq!(cluster.state.count_open_requests(), 1);
+        assert!(serial > burst_s || cluster.state.get_allocation_revision() == expected.revision);
+    }
+    let actual = cluster.state.get_assignment(phone).unwrap();
+    assert_eq!(actual.revision, expected.revision + 1);
+    assert!(cluster.phones[0].inbox.contains(&CoordinatorMessage::AllocationChanged { revision: actual.revision }));
+    assert_eq!(actual.entries, expected.entries);
+    assert_eq!(actual.retired_contents, [content..ContentId(content.0 + 1)]);
+    assert!(!cluster.state.is_allocation_current(), "the top-up must still follow");
+}
