@@ -8,9 +8,10 @@ use xorcast_phone_core::placement::{DownloadBatch, Placement, PlacementConfig, P
 use xorcast_phone_core::{Buffer, MemoryBuffer};
 use xorcast_placement::{count_cache_bytes, list_pieces};
 use xorcast_proto::{
-    Assignment, AssignmentEntry, CellId, ContentId, CoordinatorMessage, FillGrant, Geometry, Holding, Layout, PhoneId,
-    PhoneMessage, PieceIndex, ReplicaIndex, Role, Signed, SubsetFamily, Timestamp,
+    Assignment, AssignmentEntry, CellId, ContentId, CoordinatorMessage, FillCommand, FillGrant, FillReport, Geometry,
+    Holding, Layout, PhoneId, PhoneMessage, PieceIndex, ReplicaIndex, Role, Signed, SubsetFamily, Timestamp,
 };
+use xorcast_radio_core::RadioEvent;
 
 const ROLE: Role = Role(3);
 const PIECE_BYTES: u64 = 1000;
@@ -527,9 +528,7 @@ fn phone_that_has_lost_its_cache_downloads_only_with_a_grant_for_its_corrected_r
 
 /// journal/bug-brief-radio-outage-uses-origin.md
 #[test]
-#[should_panic(expected = "known bug: a brief radio outage starts a download")]
 fn brief_radio_outage_starts_no_download() {
-    use xorcast_radio_core::RadioEvent;
     let mut model = Model::new(&[(3, 20)], 1.0);
     model.is_live = true;
     model.placement.handle_radio_event(RadioEvent::Cell(Some(CellId(0))));
@@ -543,4 +542,70 @@ fn brief_radio_outage_starts_no_download() {
         model.now += Duration::from_millis(300);
     }
     assert_eq!(model.download, None, "known bug: a brief radio outage starts a download");
+}
+
+impl Model {
+    /// Returns a phone in a live match that has demanded its 20 pieces, and has then lost its radio link.
+    fn start_radio_outage() -> Self {
+        let mut model = Self::new(&[(3, 20)], 1.0);
+        model.is_live = true;
+        model.set_radio_link(true);
+        while !model.requests.iter().any(|(_, message)| matches!(message, PhoneMessage::Fill(_))) {
+            assert!(model.run_step());
+        }
+        model.set_radio_link(false);
+        assert_eq!(model.take_demand(), Some(Vec::new()));
+        model
+    }
+
+    fn set_radio_link(&mut self, has_link: bool) {
+        self.placement.handle_radio_event(RadioEvent::Cell(has_link.then_some(CellId(0))));
+        self.poll_phone();
+    }
+
+    fn order_origin(&mut self) {
+        self.placement.handle_message(self.now, ReplicaIndex(0), CoordinatorMessage::Fill(FillCommand::UseOrigin));
+        self.poll_phone();
+    }
+
+    /// Returns the phone's last demand since the previous call.
+    fn take_demand(&mut self) -> Option<Vec<ContentId>> {
+        match self.requests.extract_if(.., |(_, message)| matches!(message, PhoneMessage::Fill(_))).last()? {
+            (_, PhoneMessage::Fill(FillReport::Demand { contents, .. })) => Some(contents),
+            (_, message) => panic!("the phone sent {message:?} without a poll"),
+        }
+    }
+}
+
+#[test]
+fn lasting_radio_outage_fills_from_the_origin() {
+    let mut model = Model::start_radio_outage();
+    let lost_at = model.now;
+    model.complete_fill();
+    assert_eq!(model.stored, model.assigned);
+    assert!(model.now - lost_at < Duration::from_secs(12), "{:?}", model.now - lost_at);
+}
+
+#[test]
+fn phone_whose_link_returns_before_those_of_the_sharers_repeats_its_demand() {
+    let mut model = Model::start_radio_outage();
+    model.set_radio_link(true);
+    assert_eq!(model.take_demand(), Some(vec![ContentId(3)]));
+    model.order_origin();
+    model.now += Duration::from_secs(1);
+    model.poll_phone();
+    assert_eq!((model.take_demand(), model.download), (Some(vec![ContentId(3)]), None));
+}
+
+#[test]
+fn repeated_radio_outages_do_not_prevent_the_fill_of_a_cell_without_sharers() {
+    let mut model = Model::start_radio_outage();
+    for _ in 0..11 {
+        model.set_radio_link(true);
+        model.now += Duration::from_secs(1);
+        model.poll_phone();
+        model.order_origin();
+        model.set_radio_link(false);
+    }
+    assert!(model.download.is_some());
 }

@@ -308,7 +308,7 @@ impl Placement {
         } else {
             self.exchange.next_timeout()
         };
-        exchange_timeout.into_iter().chain(self.radio.repeat_demand_at).min()
+        exchange_timeout.into_iter().chain(self.radio.repeat_demand_at).chain(self.radio.grace_period_ends_at).min()
     }
 
     pub fn get_progress(&self) -> FillProgress {

@@ -26,6 +26,10 @@ const MAX_DOUBLING_COUNT: u32 = 2;
 const REPORT_INTERVAL: Duration = Duration::from_secs(15);
 /// The same for a version that was published during the match.
 const LIVE_REPORT_INTERVAL: Duration = Duration::from_secs(5);
+/// After the loss of its link, a phone waits this long for the radio before it uses the origin.
+const OUTAGE_GRACE_PERIOD: Duration = Duration::from_secs(10);
+/// Within that period, a demand that has found no sharer is repeated after this long.
+const OUTAGE_DEMAND_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Returns a temporary buffer for the given number of bytes, as [`crate::Storage::create_buffer`] does.
 pub type BufferFactory = Box<dyn Fn(u64) -> io::Result<Arc<dyn Buffer>> + Send>;
@@ -33,6 +37,10 @@ pub type BufferFactory = Box<dyn Fn(u64) -> io::Result<Arc<dyn Buffer>> + Send>;
 #[derive(Default)]
 pub(super) struct RadioFill {
     has_link: bool,
+    /// The link has ended since the last poll of the outputs.
+    has_lost_link: bool,
+    /// The end of the current [`OUTAGE_GRACE_PERIOD`]. A further loss does not extend it.
+    pub grace_period_ends_at: Option<Timestamp>,
     /// The planner has answered the demand of the current assignment with [`FillCommand::UseOrigin`].
     pub is_origin_ordered: bool,
     /// Least recently polled first.
@@ -70,6 +78,7 @@ impl Placement {
     pub fn handle_radio_event(&mut self, event: RadioEvent<'_>) -> bool {
         match event {
             RadioEvent::Cell(cell) => {
+                self.radio.has_lost_link |= self.radio.has_link && cell.is_none();
                 (self.radio.has_link, self.radio.has_demand_changed) = (cell.is_some(), true);
                 true
             }
@@ -99,12 +108,18 @@ impl Placement {
 
     /// Returns whether the missing pieces come from the radio instead of the origin.
     pub(super) fn is_filling_by_radio(&self) -> bool {
-        self.plan.is_live() && self.radio.has_link && !self.radio.is_origin_ordered
+        let radio = &self.radio;
+        self.plan.is_live() && (radio.has_link || radio.grace_period_ends_at.is_some()) && !radio.is_origin_ordered
     }
 
     pub(super) fn handle_fill_command(&mut self, now: Timestamp, replica: ReplicaIndex, command: FillCommand) {
         let FillCommand::Poll(content) = command else {
-            (self.radio.is_origin_ordered, self.radio.has_demand_changed) = (true, true);
+            let radio = &mut self.radio;
+            match radio.grace_period_ends_at {
+                // The cell's sharers may have lost their links too.
+                Some(_) => radio.repeat_demand_at = radio.repeat_demand_at.map(|_| now + OUTAGE_DEMAND_INTERVAL),
+                None => (radio.is_origin_ordered, radio.has_demand_changed) = (true, true),
+            }
             return;
         };
         let pieces = self.open_collection(content).map(Collection::list_missing_pieces).unwrap_or_default();
@@ -120,8 +135,8 @@ impl Placement {
     /// Returns `None` if the phone lacks no piece of `content`, or cannot collect them now. In that case it lists
     /// `content` in a later demand.
     fn open_collection(&mut self, content: ContentId) -> Option<&Collection> {
-        let range =
-            self.plan.find_range(content).filter(|_| self.is_fill_allowed && self.is_filling_by_radio())?.clone();
+        let can_collect = self.is_fill_allowed && self.is_filling_by_radio() && self.radio.has_link;
+        let range = self.plan.find_range(content).filter(|_| can_collect)?.clone();
         let radio = &mut self.radio;
         let collection = match radio.find_index(content) {
             Some(index) => radio.collections.remove(index),
@@ -167,6 +182,10 @@ impl Placement {
     }
 
     pub(super) fn poll_radio(&mut self, now: Timestamp, outputs: &mut Vec<PlacementOutput>) {
+        self.radio.grace_period_ends_at.take_if(|time| *time <= now);
+        if std::mem::take(&mut self.radio.has_lost_link) {
+            self.radio.grace_period_ends_at.get_or_insert(now + OUTAGE_GRACE_PERIOD);
+        }
         let is_active = self.is_fill_allowed && self.is_filling_by_radio();
         for index in (0..self.radio.collections.len()).rev() {
             let collection = &self.radio.collections[index];
@@ -177,7 +196,7 @@ impl Placement {
         }
         outputs.append(&mut self.radio.outputs);
         if self.radio.has_demand_changed || self.radio.repeat_demand_at.is_some_and(|time| time <= now) {
-            self.send_demand(now, is_active, outputs);
+            self.send_demand(now, is_active && self.radio.has_link, outputs);
         }
         if !self.is_downloading
             && self.is_download_permitted()
