@@ -8,7 +8,7 @@ use xorcast_proto::{
     CellId, CoordinatorMessage, Epoch, PhoneId, PhoneMessage, ReplicaIndex, Timestamp, VenueParameters,
 };
 
-use crate::replica::LostConnectionBatch;
+use crate::replica::{CommitStatus, LostConnectionBatch};
 use crate::{AllocationJob, Command, Response};
 
 /// One replica's constants.
@@ -160,6 +160,8 @@ pub enum ReplicaInput {
     Overloaded,
     Optimized(Box<crate::AllocationUpdate>),
     OriginReport(xorcast_api::OriginReport),
+    /// A planner has had to repeat the proposal of an admission.
+    CommitDelayed,
 }
 
 /// The failure detector's message between replicas.
@@ -176,10 +178,11 @@ pub struct Heartbeat {
     pub(crate) is_leader: bool,
     /// The sender has recently had a [`ReplicaInput::Overloaded`].
     pub(crate) is_overloaded: bool,
-    /// The sender is the leader or reaches it, and can therefore commit.
+    /// The sender is the leader, or exchanges heartbeats with it.
     pub(crate) reaches_leader: bool,
     /// The origins whose reports the sender receives.
     pub(crate) reporting_origins: Vec<u8>,
     pub(crate) planners: BTreeMap<CellId, PlannerSummary>,
     pub(crate) lost_connections: Option<LostConnectionBatch>,
+    pub(crate) commit_status: CommitStatus,
 }

@@ -16,7 +16,7 @@ use xorcast_proto::{
 
 use super::context::{Context, TICK_INTERVAL};
 use super::requests::{ActiveRequest, OpenRequests, PendingRequest, Proposal, build_request_spec, get_request_range};
-use crate::{ClipVersion, Command, Phase, Response};
+use crate::{ClipVersion, Command, Output, Phase, ReplicaInput, Response};
 
 /// An admission is proposed again after this long without a response, because the leader may have changed.
 const PROPOSAL_RETRY_INTERVAL: Duration = Duration::from_millis(300);
@@ -208,6 +208,7 @@ impl OpenRequests {
             {
                 proposal.retry_at = context.now + PROPOSAL_RETRY_INTERVAL;
                 context.propose_command(proposal.serial, proposal.command.clone());
+                context.outputs.push(Output::Replica(ReplicaInput::CommitDelayed));
             }
         }
         expired_ids.into_iter().for_each(|id| self.refuse_with_jitter(context, id, RefusalReason::Unavailable));

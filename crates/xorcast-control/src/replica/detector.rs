@@ -16,6 +16,7 @@ use std::time::Duration;
 use xorcast_proto::timing::{REPLICA_HEARTBEAT_INTERVAL, REPLICA_TIMEOUT};
 use xorcast_proto::{CellId, ReplicaIndex, Timestamp};
 
+use super::commit_monitor::{CommitMonitor, CommitStatus};
 use super::lost_connections::LostConnections;
 use crate::{CellInput, ControlConfig, Heartbeat, Output, OwnershipView, PlannerSummary, list_successors};
 
@@ -27,6 +28,8 @@ const LEADER_LINK_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// A peer whose newest acknowledgment is this old is late.
 const LATE_AGE: Duration = Duration::from_millis(230);
+/// A heartbeat is missing between two that were sent this far apart: two intervals, less the jitter of a timer.
+const MIN_HEARTBEAT_GAP: Duration = Duration::from_millis(90);
 /// Replaces [`REPLICA_TIMEOUT`] during congestion.
 const CONGESTED_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Congestion is assumed for this long after a delayed heartbeat.
@@ -45,6 +48,7 @@ pub(super) struct FailureDetector {
     pub(super) planners: BTreeMap<CellId, PlannerSummary>,
     pub(super) reporting_origins: Vec<u8>,
     pub(super) lost_connections: LostConnections,
+    pub(super) commits: CommitMonitor,
     pub(super) next_heartbeat_at: Timestamp,
     /// The newest heartbeat of each peer.
     heartbeats: BTreeMap<ReplicaIndex, Heartbeat>,
@@ -69,6 +73,7 @@ impl FailureDetector {
             planners: BTreeMap::new(),
             reporting_origins: Vec::new(),
             lost_connections: LostConnections::default(),
+            commits: CommitMonitor::default(),
             next_heartbeat_at: now,
             heartbeats: BTreeMap::new(),
             eligible_since: None,
@@ -103,6 +108,14 @@ impl FailureDetector {
         2 * (self.list_reachable_peers(now).count() + 1) > self.config.replica_count.into()
     }
 
+    pub(super) fn is_commit_probe_due(&self, now: Timestamp) -> bool {
+        self.commits.is_probe_due(now, &self.list_commit_statuses(now)) && self.has_majority(now)
+    }
+
+    fn list_commit_statuses(&self, now: Timestamp) -> Vec<CommitStatus> {
+        self.list_reachable_peers(now).map(|peer| peer.commit_status).collect()
+    }
+
     pub(super) fn is_origin_reporting_to_peer(&self, now: Timestamp, origin_index: u8) -> bool {
         self.list_reachable_peers(now).any(|peer| peer.reporting_origins.contains(&origin_index))
     }
@@ -115,6 +128,9 @@ impl FailureDetector {
             if self.heartbeats.get(&sender).is_some_and(|previous| previous.started_at != heartbeat.started_at) {
                 let cells = self.planners.keys();
                 outputs.extend(cells.map(|&cell| Output::Cell { cell, input: CellInput::PeerRestarted(sender) }));
+            }
+            if self.heartbeats.get(&sender).is_some_and(|last| heartbeat.sent_at - last.sent_at >= MIN_HEARTBEAT_GAP) {
+                self.commits.record_heartbeat_loss();
             }
             let acknowledged = heartbeat.acknowledged;
             let previous = self.heartbeats.insert(sender, heartbeat).and_then(|previous| previous.acknowledged);
@@ -149,6 +165,7 @@ impl FailureDetector {
                 reporting_origins: self.reporting_origins.clone(),
                 planners: self.planners.clone(),
                 lost_connections: lost_connections.clone(),
+                commit_status: self.commits.get_status(now),
             };
             outputs.push(Output::Heartbeat { replica, heartbeat });
         }
@@ -210,7 +227,9 @@ impl FailureDetector {
         if eligible_peer_count < usize::from(replica_count - 1).max(2) {
             self.starved_until = self.starved_until.min(now);
         }
+        self.commits.compare_with_peers(now, &self.list_commit_statuses(now), replica_count);
         let is_available = self.is_available
+            && !self.commits.is_cut_off
             && now >= self.starved_until
             && self.leader_lost_since.is_none_or(|since| now - since < LEADER_LINK_TIMEOUT);
         self.eligible_since = (is_available && has_majority).then(|| self.eligible_since.unwrap_or(now));

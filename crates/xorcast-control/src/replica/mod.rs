@@ -3,6 +3,7 @@
 //! It sends `PlacementRecorded` only in response to the commit of that report.
 
 mod assignments;
+mod commit_monitor;
 mod detector;
 mod leader;
 mod lost_connections;
@@ -14,6 +15,7 @@ mod reports;
 use std::sync::Arc;
 
 use assignments::{AssignmentService, Enrolment, answer_enrolment};
+pub(crate) use commit_monitor::CommitStatus;
 use detector::FailureDetector;
 use leader::LeaderDuties;
 pub(crate) use lost_connections::LostConnectionBatch;
@@ -97,6 +99,7 @@ impl Replica {
             ReplicaInput::Committed { serial, response } => self.handle_commit(now, state, serial, *response, outputs),
             ReplicaInput::PlannerChanged { cell, summary } => self.update_planner(now, cell, summary),
             ReplicaInput::Overloaded => self.record_overload(now),
+            ReplicaInput::CommitDelayed => self.detector.commits.is_stalled = true,
             ReplicaInput::OriginReport(report) => self.origin_monitor.record_report(now, report),
             ReplicaInput::Optimized(update) => {
                 self.proposals.propose_command(self.leader_duties.handle_optimized(now, update), outputs);
@@ -127,6 +130,10 @@ impl Replica {
             }
         }
         self.proposals.repeat_proposals(now, outputs);
+        if self.detector.is_commit_probe_due(now) {
+            let serial = self.proposals.propose_command(Command::CloseRequests(Vec::new()), outputs);
+            self.detector.commits.record_probe(now, serial);
+        }
         self.assignments.handle_tick(now, &self.config, state, outputs);
         self.assignments.notify_phones(state, self.is_overloaded(now), outputs);
         self.reports.handle_tick(now, &self.config, state, &mut self.proposals, outputs);
@@ -208,6 +215,7 @@ impl Replica {
         response: Response,
         outputs: &mut Vec<Output>,
     ) {
+        self.detector.commits.record_commit(now, serial);
         self.reports.handle_commit(serial, outputs);
         match self.proposals.complete_proposal(now, serial, outputs) {
             Some((phone, Command::Enrol { ticket_cell, quota_bytes, options, .. })) => {

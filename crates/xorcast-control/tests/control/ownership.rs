@@ -456,7 +456,6 @@ fn congestion_protects_a_planner_that_no_phone_answers_for_1500_ms() {
 
 /// See journal/bug-replica-without-commits-keeps-cells.md.
 #[test]
-#[should_panic(expected = "known bug: the cell accepts no request")]
 fn cell_recovers_from_a_planner_that_sends_heartbeats_but_cannot_commit() {
     let [expected_count, accepted_count] = [false, true].map(|drops_proposals| {
         let mut cluster = Cluster::start();
@@ -469,4 +468,50 @@ fn cell_recovers_from_a_planner_that_sends_heartbeats_but_cannot_commit() {
     });
     assert_eq!(expected_count, 10);
     assert!(accepted_count > 0, "known bug: the cell accepts no request for 5 s");
+}
+
+/// Sends a request in cell 0 every 500 ms for 10 s. Calls `update_faults` with the index of every 50 ms.
+fn send_requests_during_faults(cluster: &mut Cluster, mut update_faults: impl FnMut(&mut Cluster, usize)) {
+    for step in 0..200 {
+        update_faults(cluster, step);
+        if step % 10 == 0 {
+            cluster.send_request(step / 10, cluster.now.0, "clip-20");
+        }
+        cluster.advance_ms(50);
+    }
+}
+
+#[test]
+fn replica_that_cannot_commit_gets_its_cell_back_only_when_it_can() {
+    let mut cluster = Cluster::start();
+    cluster.nodes[0].drops_proposals = true;
+    send_requests_during_faults(&mut cluster, |_, _| {});
+    cluster.advance_ms(60_000);
+    assert_eq!((cluster.list_planners(0), cluster.count_takeovers(0)), (vec![1], 2));
+    cluster.nodes[0].drops_proposals = false;
+    cluster.advance_ms(5000);
+    assert_eq!((cluster.list_planners(0), cluster.count_takeovers(0)), (vec![0], 3));
+}
+
+#[test]
+fn log_that_commits_for_no_replica_replaces_no_planner() {
+    let mut cluster = Cluster::start();
+    send_requests_during_faults(&mut cluster, |cluster, step| {
+        cluster.is_log_available = step >= 140;
+        // The planner's replica is the last to find the leader again.
+        cluster.nodes[0].drops_proposals = step < 170;
+    });
+    assert_eq!((cluster.list_planners(0), cluster.count_takeovers(0)), (vec![0], 1));
+}
+
+#[test]
+fn packet_loss_that_stalls_the_proposals_replaces_no_planner() {
+    for lossy_link in [(2, 0), (0, 2)] {
+        let mut cluster = Cluster::start();
+        cluster.nodes[0].drops_proposals = true;
+        send_requests_during_faults(&mut cluster, |cluster, step| {
+            cluster.cut_links = (step % 10 == 0).then_some(lossy_link).into_iter().collect();
+        });
+        assert_eq!((cluster.list_planners(0), cluster.count_takeovers(0)), (vec![0], 1), "{lossy_link:?}");
+    }
 }
