@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use xorcast_admission::Demand;
-use xorcast_proto::{ContentId, RequestId, Timestamp};
+use xorcast_proto::{ContentId, PhoneId, RequestId, Timestamp};
 
 use crate::request::Request;
 
@@ -120,19 +120,53 @@ impl SilentRequests {
     }
 
     /// Returns `demands` and those of the silent requests in deadline order, or `None` if no request is silent.
-    pub fn merge_demands(&self, demands: &[Demand]) -> Option<Vec<Demand>> {
+    /// `find_slot` returns the slot of a phone that is in the cell.
+    pub fn merge_demands(
+        &self,
+        demands: &[Demand],
+        find_slot: impl Fn(PhoneId) -> Option<usize>,
+    ) -> Option<Vec<Demand>> {
         self.list_reserved().next()?;
-        // The slots of the silent requests and of their clips have been reused, and their XOR partners have finished.
+        // The slots of the silent requests, their clips and their phones are reused, and their XOR partners have finished.
         let first_flow = demands.iter().map(|demand| demand.flow + 1).max().unwrap_or(0);
         let (mut merged, mut flows) = (demands.to_vec(), FxHashMap::default());
+        let first_phone = demands.iter().map(|demand| demand.phone + 1).max().unwrap_or(0);
+        let mut phones = FxHashMap::default();
         for (index, silent) in self.list_reserved().enumerate() {
+            let slot = find_slot(silent.id.phone).filter(|&slot| slot < first_phone);
+            let phone = slot.unwrap_or_else(|| *phones.entry(silent.id.phone).or_insert(first_phone + index));
             for demand in &silent.demands {
                 let next_flow = first_flow + flows.len();
                 let flow = *flows.entry((silent.content, demand.flow)).or_insert(next_flow);
-                merged.push(Demand { request: usize::MAX - index, flow, paired_count: 0.0, ..*demand });
+                merged.push(Demand { request: usize::MAX - index, phone, flow, paired_count: 0.0, ..*demand });
             }
         }
         merged.sort_by(|left, right| left.time_left_s.total_cmp(&right.time_left_s));
         Some(merged)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use xorcast_proto::RequestSerial;
+
+    use super::*;
+
+    #[test]
+    fn merged_demands_have_equal_phone_indexes_only_for_one_phone() {
+        let create_request = |(phone, serial, slot)| SilentRequest {
+            id: RequestId { phone: PhoneId(phone), serial: RequestSerial(serial) },
+            content: ContentId(0),
+            expires_at: Timestamp(1),
+            demands: vec![Demand { phone: slot, ..Demand::default() }],
+            is_uncertain: false,
+        };
+        // Phones 7 and 8 have left slot 0. Phone 9 has left slot 1, and has returned to slot 0.
+        let requests = [(7, 1, 0), (7, 2, 0), (8, 1, 0), (9, 1, 1)].map(create_request).into();
+        let merged = SilentRequests { requests, uncertain_piece_limit: None }
+            .merge_demands(&[Demand::default()], |phone| (phone == PhoneId(9)).then_some(0))
+            .unwrap();
+        let find_first_index = |demand: &Demand| merged.iter().position(|other| other.phone == demand.phone).unwrap();
+        assert_eq!(Vec::from_iter(merged.iter().map(find_first_index)), [0, 1, 1, 3, 0]);
     }
 }
