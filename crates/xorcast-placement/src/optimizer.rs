@@ -7,7 +7,8 @@ use xorcast_proto::{Scheme, SubsetFamily, VenueParameters};
 
 use crate::model::{CellLoad, CellModel, ClipDemand};
 use crate::storage::{
-    ClipStorage, MIN_CODED_COPY_FACTOR, count_quota_pieces, count_spread_copies, select_coded_family,
+    ClipStorage, MIN_CODED_COPY_FACTOR, SpreadHolders, count_covering_copies, count_quota_pieces, count_spread_copies,
+    select_coded_family,
 };
 use crate::{Allocation, ClipForecast};
 
@@ -23,10 +24,11 @@ const CODING_MARGIN: f64 = 0.015;
 const SUFFICIENT_HIT_SHARE: f64 = 0.75;
 /// A venue is lightly loaded if the model refuses less than this share, which is the noise of a simulated share.
 const NEGLIGIBLE_REFUSED_SHARE: f64 = 0.003;
-/// The forecast sharers of a cell hold this many times `k` pieces of every clip, so that a quiet cell needs no origin.
-/// That may cost `MAX_COVERAGE_COST` of the served share, times the accepted share of the requests that it would help.
-const COVERAGE_FACTOR: f64 = 1.2;
+/// Storing [`count_covering_copies`] of every clip may cost this much of the served share, times the accepted share of the
+/// requests that it would help.
 const MAX_COVERAGE_COST: f64 = 0.06;
+/// [`SpreadHolders::Two`] may cost this much of the served share. It saves only origin traffic of the lowest priority.
+const MAX_SECOND_HOLDER_COST: f64 = 0.01;
 /// Lower limit on a weight as a share of the highest. A clip with a forecast of 0 can still be requested.
 const MIN_RELATIVE_WEIGHT: f64 = 1e-9;
 /// The ratio between consecutive fractions that a clip can get.
@@ -64,6 +66,7 @@ pub(crate) struct Optimizer<'a> {
     quota_piece_count: f64,
     catalog_piece_count: f64,
     coded_family: Option<SubsetFamily>,
+    holders: SpreadHolders,
 }
 
 impl<'a> Optimizer<'a> {
@@ -79,6 +82,7 @@ impl<'a> Optimizer<'a> {
             quota_piece_count,
             catalog_piece_count,
             coded_family: select_coded_family(parameters, quota_piece_count / catalog_piece_count),
+            holders: SpreadHolders::One,
         }
     }
 
@@ -91,37 +95,61 @@ impl<'a> Optimizer<'a> {
     pub(crate) fn find_similar_allocation(&self, previous: &Allocation) -> Allocation {
         let coded_family = self.coded_family.filter(|_| !previous.prefers_whole_clips);
         let best = coded_family.map(|_| self.find_best_solution()).filter(|best| best.coded_family.is_some());
-        self.build_allocation(best.unwrap_or_else(|| self.find_covering_solution(coded_family)))
+        self.build_allocation(
+            best.unwrap_or_else(|| self.add_second_holders(self.find_covering_solution(coded_family))),
+        )
     }
 
     /// Returns the best allocation in which every clip has at least `min_copy_count` copies, as far as they fit.
-    pub(crate) fn find_allocation_above(&self, min_copy_count: f64) -> Allocation {
+    /// Its pieces have second holders if the further copies for them fit too.
+    pub(crate) fn find_allocation_above(mut self, mut min_copy_count: f64) -> Allocation {
+        let copy_factor = SpreadHolders::Two.count_copies(self.parameters) / count_spread_copies(self.parameters);
+        if self.has_storage_for(copy_factor * min_copy_count) {
+            (self.holders, min_copy_count) = (SpreadHolders::Two, copy_factor * min_copy_count);
+        }
         self.build_allocation(self.find_solution(self.coded_family, min_copy_count))
     }
 
     fn find_best_solution(&self) -> Solution {
         let uncoded = self.find_covering_solution(None);
-        let Some(family) = self.coded_family else { return uncoded };
+        let Some(family) = self.coded_family else { return self.add_second_holders(uncoded) };
         let hit_share = self.estimate_hit_share(&uncoded);
         let certain_share = if hit_share < SUFFICIENT_HIT_SHARE { uncoded.served_share } else { hit_share };
         let min_coded_share = uncoded.served_share + CODING_MARGIN * (1.0 - certain_share);
         let coded = self.find_covering_solution(Some(family));
         let best = if coded.served_share > min_coded_share { coded } else { uncoded };
-        if best.is_serving_all() && hit_share < SUFFICIENT_HIT_SHARE {
-            return self.find_redundant_solution(family, &best).unwrap_or(best);
+        if best.is_serving_all()
+            && hit_share < SUFFICIENT_HIT_SHARE
+            && let Some(redundant) = self.find_redundant_solution(family, &best)
+        {
+            return redundant;
         }
-        best
+        self.add_second_holders(best)
+    }
+
+    /// Returns the solution with [`SpreadHolders::Two`] if it fits and is about as good as `best`, and else `best`.
+    fn add_second_holders(&self, best: Solution) -> Solution {
+        if !self.has_storage_for(2.0 * count_covering_copies(self.parameters)) {
+            return best;
+        }
+        let optimizer = Self { holders: SpreadHolders::Two, ..Self::new(self.parameters, self.clips) };
+        let solution = optimizer.find_covering_solution(best.coded_family);
+        let is_affordable = best.served_share - solution.served_share < MAX_SECOND_HOLDER_COST;
+        if is_affordable && self.keeps_cache_hits(&solution, &best) { solution } else { best }
+    }
+
+    /// Only a cache hit needs no capacity in a crowd or after the loss of the radio, which the model leaves out.
+    fn keeps_cache_hits(&self, solution: &Solution, best: &Solution) -> bool {
+        self.estimate_hit_share(best) - self.estimate_hit_share(solution) < MAX_COVERAGE_COST
     }
 
     /// Returns a solution without spread clips, if one fits and is about as good as `best`, which serves every request.
-    /// A piece of a spread clip has one holder, so the origin sends every such piece that an unfinished cache lacks.
+    /// The origin sends a piece to an unfinished cache if no other holder shares, which is rare for a coded clip.
     fn find_redundant_solution(&self, family: SubsetFamily, best: &Solution) -> Option<Solution> {
         // One level above the threshold, so that rounding leaves no clip spread.
         let copy_count = LEVEL_RATIO * MIN_CODED_COPY_FACTOR * count_spread_copies(self.parameters);
         let redundant = self.has_storage_for(copy_count).then(|| self.find_solution(Some(family), copy_count))?;
-        // Only a cache hit needs no capacity in a crowd or after the loss of the radio, which the model leaves out.
-        let lost_hit_share = self.estimate_hit_share(best) - self.estimate_hit_share(&redundant);
-        (redundant.is_serving_all() && lost_hit_share < MAX_COVERAGE_COST).then_some(redundant)
+        (redundant.is_serving_all() && self.keeps_cache_hits(&redundant, best)).then_some(redundant)
     }
 
     /// Returns whether a cell can store `copy_count` copies of every clip.
@@ -137,7 +165,7 @@ impl<'a> Optimizer<'a> {
 
     fn find_covering_solution(&self, coded_family: Option<SubsetFamily>) -> Solution {
         let best = self.find_solution(coded_family, 0.0);
-        let copy_count = COVERAGE_FACTOR / (1.0 - self.parameters.forecast_refusal_share).max(0.1);
+        let copy_count = count_covering_copies(self.parameters);
         if self.parameters.scheme == Scheme::Origin || !self.has_storage_for(copy_count) {
             return best;
         }
@@ -147,7 +175,7 @@ impl<'a> Optimizer<'a> {
     }
 
     fn find_solution(&self, coded_family: Option<SubsetFamily>, min_copy_count: f64) -> Solution {
-        let build_storage = |fraction| ClipStorage::new(self.parameters, coded_family, fraction);
+        let build_storage = |fraction| ClipStorage::new(self.parameters, coded_family, self.holders, fraction);
         let levels: Vec<_> = self.list_fractions(min_copy_count).into_iter().map(build_storage).collect();
         let load = self.model.build_initial_load();
         let mut solution = Solution { coded_family, storage: Vec::new(), load, served_share: 0.0 };
@@ -163,7 +191,7 @@ impl<'a> Optimizer<'a> {
 
     /// Returns the fraction at which a spread clip survives the tolerated sharer loss.
     fn get_spread_fraction(&self) -> f64 {
-        count_spread_copies(self.parameters) / f64::from(self.parameters.phones_per_cell.max(1))
+        self.holders.count_copies(self.parameters) / f64::from(self.parameters.phones_per_cell.max(1))
     }
 
     /// Returns the fractions that a clip can get, in ascending order and ending with 1.
@@ -209,7 +237,7 @@ impl<'a> Optimizer<'a> {
 
     /// Orders the clips by the surplus per piece of storing them whole instead of spread.
     fn build_allocation(&self, Solution { coded_family, storage, load, .. }: Solution) -> Allocation {
-        let spread = ClipStorage::new(self.parameters, None, self.get_spread_fraction().min(0.5));
+        let spread = ClipStorage::new(self.parameters, None, self.holders, self.get_spread_fraction().min(0.5));
         let spread_cost = self.model.estimate_piece_cost(spread, load);
         let build_row = |((clip, &demand), storage): ((_, &ClipDemand), ClipStorage)| {
             let gain = demand.request_count - self.model.estimate_surplus(demand, spread_cost, load);

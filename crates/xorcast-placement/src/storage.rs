@@ -1,7 +1,7 @@
 //! The ways in which a cell can store one clip.
 //!
-//! A *coded* clip has several holders per piece, so its pieces can be terms of an XOR. A *spread* clip has one holder
-//! per piece, which lets a cell rebuild it from the least storage. A *copy* is `k` pieces within one cell.
+//! A *coded* clip has several holders per piece, so its pieces can be terms of an XOR. A *spread* clip has one or two,
+//! which lets a cell rebuild it from little storage. A *copy* is `k` pieces within one cell.
 
 use xorcast_proto::{Layout, Scheme, SubsetFamily, VenueParameters, count_code_pieces};
 
@@ -18,6 +18,36 @@ pub(crate) const CODE_EXPANSION: f64 = 1.6;
 pub(crate) const MIN_CODED_COPY_FACTOR: f64 = 1.5;
 /// A cell can rebuild a clip of which its sharers are expected to hold this many times `k` different pieces.
 pub(crate) const SURVIVING_COPY_COUNT: f64 = 1.05;
+/// A quiet cell needs no origin for a clip of which its forecast sharers hold this many times `k` different pieces.
+const COVERAGE_FACTOR: f64 = 1.2;
+
+/// The phones of a cell that store one piece of a spread clip.
+#[derive(Clone, Copy)]
+pub(crate) enum SpreadHolders {
+    /// It needs the least storage, but only the origin has the pieces that an unfinished cache lacks.
+    One,
+    /// Only the copies beyond [`count_covering_copies`] add second holders.
+    Two,
+}
+
+impl SpreadHolders {
+    /// Returns the copies that leave as many different pieces as [`count_spread_copies`] does with one holder.
+    pub(crate) fn count_copies(self, parameters: &VenueParameters) -> f64 {
+        match self {
+            Self::One => count_spread_copies(parameters),
+            // The second holder adds nothing if the first one survives.
+            Self::Two => count_spread_copies(parameters) / (1.0 - get_surviving_share(parameters) / 2.0),
+        }
+    }
+
+    fn get_expansion(self, parameters: &VenueParameters, copy_count: f64) -> f64 {
+        let expansion = match self {
+            Self::One => copy_count,
+            Self::Two => copy_count.min(count_covering_copies(parameters)).max(copy_count / 2.0),
+        };
+        expansion.clamp(1.0, MAX_CODE_EXPANSION)
+    }
+}
 
 /// How the phones store one clip.
 #[derive(Clone, Copy, Debug)]
@@ -33,7 +63,12 @@ pub(crate) struct ClipStorage {
 
 impl ClipStorage {
     /// A coded clip has `coded_family`. Without one, every clip is spread as far as the code's length allows.
-    pub(crate) fn new(parameters: &VenueParameters, coded_family: Option<SubsetFamily>, fraction: f64) -> Self {
+    pub(crate) fn new(
+        parameters: &VenueParameters,
+        coded_family: Option<SubsetFamily>,
+        holders: SpreadHolders,
+        fraction: f64,
+    ) -> Self {
         let role_count = parameters.phones_per_cell.max(1);
         let (copy_count, balanced) = (fraction * f64::from(role_count), SubsetFamily::Balanced { role_count });
         let (expansion, family) = match coded_family {
@@ -42,7 +77,7 @@ impl ClipStorage {
             Some(family) if copy_count >= MIN_CODED_COPY_FACTOR * count_spread_copies(parameters) => {
                 (CODE_EXPANSION, family)
             }
-            _ => (copy_count.clamp(1.0, MAX_CODE_EXPANSION), balanced),
+            _ => (holders.get_expansion(parameters, copy_count), balanced),
         };
         Self { fraction, expansion, family, is_coded: coded_family.is_some() && fraction < 1.0 }
     }
@@ -86,6 +121,11 @@ pub(crate) fn get_surviving_share(parameters: &VenueParameters) -> f64 {
 /// Returns the copies per cell that leave `k` pieces after the tolerated sharer loss, up to the code's length.
 pub(crate) fn count_spread_copies(parameters: &VenueParameters) -> f64 {
     (SURVIVING_COPY_COUNT / get_surviving_share(parameters)).min(MAX_CODE_EXPANSION)
+}
+
+/// Returns the copies with one holder per piece at which a quiet cell needs no origin.
+pub(crate) fn count_covering_copies(parameters: &VenueParameters) -> f64 {
+    COVERAGE_FACTOR / (1.0 - parameters.forecast_refusal_share).max(0.1)
 }
 
 pub(crate) fn count_placed_pieces(source_piece_count: u32, expansion: f64) -> u32 {

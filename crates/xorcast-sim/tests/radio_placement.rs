@@ -141,7 +141,6 @@ fn unfinished_caches_are_completed_only_in_a_warm_up_and_only_on_sharing_phones(
 }
 
 #[test]
-#[should_panic(expected = "known bug: the origin sends the missing pieces of spread clips")]
 fn unfinished_caches_cost_few_copies_beside_two_whole_clips() {
     let mut workload = build_unfinished_workload(WARM_UP_S);
     workload
