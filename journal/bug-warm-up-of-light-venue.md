@@ -8,7 +8,7 @@ State: fixed
 A piece of a spread clip has one holder. If that phone's cache is unfinished, only the origin has the piece.
 
 **Fix.** In such a venue every clip is coded, if that fits, still serves everybody and loses under 6 points of cache hits. The test's
-venue now needs 0.8 copies. [Where one of these conditions fails](bug-warm-up-of-spread-clips.md), the cost remains.
+venue now needs 0.8 copies. [Where one of these conditions fails](bug-warm-up-of-spread-clips.md), spread pieces get a second holder.
 
 **Failed attempt.** Coding without the limit on lost hits served 23% or 29% instead of 44% in `false-outage-800827`, whose crowd meets a radio outage.
 

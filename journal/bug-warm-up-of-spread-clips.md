@@ -1,21 +1,33 @@
-# The origin sends every piece of a spread clip that an unfinished cache lacks
+# The origin sent every piece of a spread clip that an unfinished cache lacked
 
-State: open
+State: fixed
 
-It is the remainder of [the warm-up's cost in a lightly loaded venue](bug-warm-up-of-light-venue.md), found by varying that test's popularity.
+It was the remainder of [the warm-up's cost in a lightly loaded venue](bug-warm-up-of-light-venue.md), found by varying that test's popularity.
 
-**Cause.** A venue keeps spread clips if it is busy, if coding all clips does not fit, or if that would displace popular whole clips. A third
-of the phones with a fifth of their cache then cost the origin 8 to 15 copies in a cell with 20 clips. That traffic has the lowest
-priority, and stays under the cap.
+**Cause.** A venue keeps spread clips if it is busy, if coding all clips does not fit, or if that would displace popular whole clips. Each of their pieces
+had one holder. A third of the phones with a fifth of their cache then cost the origin up to 27 copies in a cell with 20 clips.
 
-**Attempt: two holders per piece,** by halving a spread clip's code. It needed 3 to 5 copies in each variant, and kept the whole clips.
-With 5.1 copies per clip, `small-cell-409087` accepted a large request more, which was late after the loss of 49 of 54 sharers. With as many
-copies as the model chose, nothing was late, but it served 39% instead of 57%, below the floor of that time. Neither was kept.
-Both were measured with a margin for small cells that has since been [removed](bug-small-cell-sharer-loss.md).
+**Fix.** A spread clip's code is half as long, so each piece has two holders. It needs 5.1 instead of 4.5 copies to survive the tolerated sharer loss. The optimizer
+solves both forms, and takes this one if it fits and costs under 1 point of the modelled served share and under 6 points of cache hits. The test's venue needs
+5.2 copies instead of 26.0. Variants with 14 to 50 MB per phone that needed 8.1 to 27.4 need 2.1 to 7.6. [Tail clips](bug-warm-up-of-tail-clips.md) keep one holder, and so does a version that 0.3.0 has placed.
 
-**Second attempt,** for clips with at least 2.7 copies and without that margin. The test passes, which otherwise needs 26 copies. But after the tolerated sharer loss,
-a cell would hold 0.204 instead of 0.231 different pieces per stored piece, so admission would book more of the origin. The served share was not measured, and it was not kept.
+**Cost.** Simulated served shares, before and after:
 
-**Left to try.** Two holders per piece, together with such a margin; or a sharer that decodes the clip and encodes the missing pieces.
+| Workload | Before | After |
+| --- | --- | --- |
+| `reference`, 2 cells, seeds 8801 to 8803 | 85.7; 87.1; 86.1% | 85.6; 87.3; 86.3% |
+| `unforecast`, the same | 76.5; 81.7; 82.7% | 76.4; 81.9; 83.2% |
+| `multicast` in both, seed 8801 | 69.1; 66.3% | 68.9; 67.1% |
+| `demo` with 30, 60, 120 and 200 phones, three seeds each | 82 to 100% | equal |
+| Means of six stress presets, 100 seeds each | 55.5 to 83.6% | within 0.2 points |
+| `small-cell-409087` and `409162` with an outage reserve, which lose nearly all sharers | 38.6; 44.2% | 35.2; 36.7% |
 
-**Test.** `unfinished_caches_cost_few_copies_beside_two_whole_clips` in xorcast-sim is expected to fail.
+A clip with fewer than 5.1 copies has up to 12% fewer different pieces after a sharer loss, which probably explains the last row. An allocation solves the model up to six times instead of four.
+
+**Failed attempts.**
+
+- Two holders in every venue. Cells of 30 phones served 80.0, 84.4 and 80.0% instead of 86.7, 86.7 and 82.2%, and a cell of 20 lost 11 points of cache hits.
+- Two holders with 4.5 copies. Low renditions no longer survived the tolerated sharer loss.
+- Two holders with a margin for small cells that has since been [removed](bug-small-cell-sharer-loss.md). `small-cell-409087` had a late request, or served 39% instead of 57%.
+
+**Tests** in xorcast-sim: `unfinished_caches_cost_few_copies_beside_two_whole_clips` and `unfinished_caches_cost_few_copies_of_spread_clips_that_cannot_be_coded`.

@@ -152,6 +152,30 @@ fn unfinished_caches_cost_few_copies_beside_two_whole_clips() {
     assert!(copy_count < 8.0, "known bug: the origin sends the missing pieces of spread clips: {copy_count} copies");
 }
 
+fn count_warm_up_copies(storage_bytes: u64, forecast_request_share: f64, scheme: Scheme) -> f64 {
+    let mut workload = build_unfinished_workload(WARM_UP_S);
+    workload.scenario.forecast_request_share = forecast_request_share;
+    workload.phones.iter_mut().for_each(|phone| phone.storage_bytes = storage_bytes);
+    run_workload(workload, scheme, DEFAULT_SCALE).origin_copy_count
+}
+
+/// The cell stores 4.2 copies of each clip, which is too few to code them.
+#[test]
+fn unfinished_caches_cost_few_copies_of_spread_clips_that_cannot_be_coded() {
+    for (request_share, scheme) in [(0.375, Scheme::Coded), (1.5, Scheme::Coded), (0.375, Scheme::Multicast)] {
+        let copy_count = count_warm_up_copies(14_000_000, request_share, scheme);
+        assert!(copy_count < 8.0, "{scheme}, forecast_request_share = {request_share}: {copy_count} copies");
+    }
+}
+
+/// The cell stores 2.4 copies of each clip. See journal/bug-warm-up-of-tail-clips.md.
+#[test]
+#[should_panic(expected = "known bug: the origin sends the missing pieces of tail clips")]
+fn unfinished_caches_cost_few_copies_of_tail_clips() {
+    let copy_count = count_warm_up_copies(8_000_000, 0.04, Scheme::Coded);
+    assert!(copy_count < 8.0, "known bug: the origin sends the missing pieces of tail clips: {copy_count} copies");
+}
+
 #[test]
 fn lying_senders_and_lossy_receivers_do_not_prevent_placement() {
     let mut workload = build_unfinished_workload(WARM_UP_S);
