@@ -199,6 +199,22 @@ impl Cell {
         self.delivery_ratio = self.long_term_ratio;
     }
 
+    /// Excludes the holder of the completed clip of request `slot`, if most of the clip's requesters do not hear it.
+    /// They would otherwise seem to be out of range, and each would cost the origin a copy instead of sharing one.
+    pub fn exclude_unheard_sender(&mut self, now: Timestamp, slot: RequestSlot) {
+        let Some(sender) = self.requests[slot].find_unheard_sender() else { return };
+        let clip = &self.clips[self.requests[slot].clip];
+        let is_affected = |&&other: &&RequestSlot| self.requests[other].find_unheard_sender() == Some(sender);
+        if self.phones.is_sharer(sender)
+            && self.phones[sender].completed_clips.iter().any(|offer| offer.content == clip.content)
+            && 2 * clip.requesters.iter().filter(is_affected).count() > clip.requesters.len().max(2)
+            && self.phones.count_sharers() > 1
+        {
+            self.phones.exclude_sender(sender, now + self.parameters.get_deadline());
+            clip.requesters.iter().for_each(|&other| self.requests[other].discard_ordered_samples());
+        }
+    }
+
     fn requeue_request(&mut self, slot: RequestSlot) {
         self.queue.retain(|&other| other != slot);
         self.enqueue_request(slot);

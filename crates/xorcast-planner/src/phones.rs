@@ -30,6 +30,8 @@ pub struct Phone {
     pub completed_clips: Vec<ClipOffer>,
     is_consenting: bool,
     lease_expires_at: Timestamp,
+    /// Until then, the phone is no sharer, because its frames have reached nobody.
+    excluded_until: Timestamp,
 }
 
 #[derive(Debug)]
@@ -126,6 +128,7 @@ impl PhoneTable {
             completed_clips: status.offers.iter().take(MAX_OFFERS_PER_STATUS).copied().collect(),
             is_consenting,
             lease_expires_at: previous.map_or(now, |phone| phone.lease_expires_at),
+            excluded_until: previous.map_or(Timestamp(0), |phone| phone.excluded_until),
         };
         let slot = match self.find_slot(id) {
             Some(slot) => {
@@ -176,6 +179,12 @@ impl PhoneTable {
         phone.lease_expires_at = phone.lease_expires_at.min(expires_at);
     }
 
+    /// Treats `slot` as crashed, up to its first renewal after `until`.
+    pub fn exclude_sender(&mut self, slot: PhoneSlot, until: Timestamp) {
+        self.phones[slot].excluded_until = until;
+        self.set_sharer(slot, false);
+    }
+
     /// Removes the sharers without a lease, if the cell `has_requests`. It must precede each choice of senders.
     pub fn expire_leases(&mut self, now: Timestamp, has_requests: bool) {
         self.are_leases_required = has_requests;
@@ -222,9 +231,9 @@ impl PhoneTable {
     }
 
     fn update_sharer(&mut self, now: Timestamp, slot: PhoneSlot) {
-        let Phone { id, is_consenting, lease_expires_at, .. } = self.phones[slot];
+        let Phone { id, is_consenting, lease_expires_at, excluded_until, .. } = self.phones[slot];
         let has_lease = now < lease_expires_at || !self.are_leases_required;
-        self.set_sharer(slot, is_consenting && has_lease && !self.is_quarantined(id));
+        self.set_sharer(slot, is_consenting && has_lease && now >= excluded_until && !self.is_quarantined(id));
     }
 
     fn set_sharer(&mut self, slot: PhoneSlot, is_sharer: bool) {

@@ -28,6 +28,8 @@ const PRIOR_WEIGHT: f64 = 48.0;
 pub const MIN_MEASURED_RATIO: f64 = 0.02;
 /// Weight that reception samples keep over one [`PROGRESS_INTERVAL`].
 const SAMPLE_DECAY: f64 = 0.85;
+/// More consecutive transmissions than a burst of losses usually has.
+const MIN_UNHEARD_COUNT: u32 = 48;
 /// The initial [`Allowances`], as multiples of the clip. [`crate::cell::Cell`] adds the configured loss to the airtime.
 const AIRTIME_ALLOWANCE: f64 = 2.5;
 const GRANT_ALLOWANCE: f64 = 1.5;
@@ -154,6 +156,9 @@ pub struct Request {
     pub has_failed_grant: bool,
     /// The senders that the phone has reported for this request. It discards their frames.
     pub reported_senders: Vec<PhoneId>,
+    /// The sender of the latest transmissions, and their number since the phone last heard a frame.
+    sender_run: (PhoneSlot, u32),
+    reported_frame_count: u32,
     in_flight_rounds: VecDeque<InFlightRound>,
     in_flight_pieces: VecDeque<PieceIndex>,
     settled_frame_count: u32,
@@ -222,6 +227,8 @@ impl Request {
             },
             has_failed_grant: false,
             reported_senders: Vec::new(),
+            sender_run: (0, 0),
+            reported_frame_count: 0,
             in_flight_rounds: VecDeque::new(),
             in_flight_pieces: VecDeque::new(),
             settled_frame_count: 0,
@@ -287,7 +294,8 @@ impl Request {
     }
 
     /// Records a transmission of the request's clip, and the piece and segment that the phone can decode from it.
-    pub fn record_transmission(&mut self, round: RoundIndex, useful: Option<(PieceIndex, usize)>) {
+    pub fn record_transmission(&mut self, round: RoundIndex, sender: PhoneSlot, useful: Option<(PieceIndex, usize)>) {
+        self.sender_run = (sender, if self.sender_run.0 == sender { self.sender_run.1 + 1 } else { 1 });
         if self.in_flight_rounds.back().is_none_or(|last| last.index != round) {
             self.in_flight_rounds.push_back(InFlightRound { index: round, audible_count: 0, useful_counts: [0; _] });
         }
@@ -303,9 +311,20 @@ impl Request {
         }
     }
 
+    fn count_in_flight_transmissions(&self) -> u32 {
+        self.in_flight_rounds.iter().map(|round| round.audible_count).sum()
+    }
+
+    /// Returns the only sender of the latest [`MIN_UNHEARD_COUNT`] settled transmissions, if the phone has heard none.
+    pub fn find_unheard_sender(&self) -> Option<PhoneSlot> {
+        let (sender, count) = self.sender_run;
+        (count >= MIN_UNHEARD_COUNT + self.count_in_flight_transmissions()).then_some(sender)
+    }
+
     /// Forgets the measured loss, and ignores the frames up to the next report, which a stall has made the phone miss.
     pub fn discard_samples(&mut self) {
         (self.samples, self.has_settled_round) = (ReceptionSamples::default(), false);
+        self.sender_run.1 = 0;
     }
 
     /// Like [`Self::discard_samples`], and also ignores the rounds in flight, whose frames the phone will discard.
@@ -363,6 +382,9 @@ impl Request {
             }
         }
 
+        if std::mem::replace(&mut self.reported_frame_count, progress.frame_count) != progress.frame_count {
+            self.sender_run.1 = self.sender_run.1.min(self.count_in_flight_transmissions());
+        }
         let settled_frame_count = progress.frame_count.saturating_sub(current_frame_count);
         let heard_count = f64::from(settled_frame_count.saturating_sub(self.settled_frame_count)) / stripe_count;
         self.settled_frame_count = settled_frame_count;

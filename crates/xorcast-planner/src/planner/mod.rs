@@ -490,6 +490,7 @@ impl Planner {
             request.handle_piece_set(now, &self.cell.clips[request.clip], pieces, is_typical && is_airtime_scarce);
             self.issuer.open.mark_granted_pieces(now, &mut self.cell, slot);
         }
+        self.cell.exclude_unheard_sender(now, slot);
     }
 
     /// Lets the estimates of an idle bus double each second. The next accepted request then measures them again.

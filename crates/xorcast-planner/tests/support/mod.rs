@@ -67,6 +67,8 @@ pub struct MockPhone {
     pub loss: f64,
     /// Reports a full deficit for ever.
     pub is_misreporting: bool,
+    /// Its frames use airtime, and reach no phone.
+    pub drops_sent_frames: bool,
     pub ordered_count: u64,
     renewed_at: Timestamp,
 }
@@ -196,6 +198,7 @@ impl MockCell {
             is_crashed: false,
             loss: parameters.bus_loss,
             is_misreporting: false,
+            drops_sent_frames: false,
             ordered_count: 0,
             renewed_at: START,
         };
@@ -541,6 +544,8 @@ impl MockCell {
             end_s = self.bus_free_at_s.max(arrival_s) + frame_bytes / to_bytes_per_second(self.parameters.bus_mbit_s);
             if end_s > expiry_s {
                 (outcome, end_s) = (OrderOutcome::Dropped, expiry_s);
+            } else if self.phones[sender.0 as usize].drops_sent_frames {
+                self.bus_free_at_s = end_s;
             } else {
                 self.bus_free_at_s = end_s;
                 self.schedule_event(

@@ -1,0 +1,32 @@
+//! A crowd requests an uncached clip whose only holder keeps its lease, although its frames reach no phone.
+
+mod support;
+
+use support::{MockCell, create_reference_parameters};
+use xorcast_proto::{ContentId, PhoneId, VenueParameters};
+
+const PIECE_COUNT: u32 = 450;
+
+#[test]
+fn requesters_that_do_not_hear_the_only_holder_share_a_relayed_copy() {
+    for seed in 0..8 {
+        let parameters = VenueParameters {
+            phones_per_cell: 20,
+            typical_quota_bytes: 0,
+            forecast_refusal_share: 0.0,
+            bus_mbit_s: 6.0,
+            origin_mbit_s: 2.0,
+            tolerated_moving_share: 0.0,
+            ..create_reference_parameters()
+        };
+        let mut cell = MockCell::new(parameters, Default::default(), 1, PIECE_COUNT, seed);
+        assert!(cell.request_clip(PhoneId(0), ContentId(0)));
+        cell.run_for(20.0, 0.0);
+        assert!((1..20).all(|phone| cell.request_clip(PhoneId(phone), ContentId(0))));
+        (cell.phones[0].drops_sent_frames, cell.origin_piece_count) = (true, 0);
+        cell.run_for(20.0, 0.0);
+        let served_count = cell.finished.iter().filter(|download| download.is_served()).count();
+        let copy_count = cell.origin_piece_count as f64 / f64::from(PIECE_COUNT);
+        assert!(served_count == 20 && copy_count < 2.0, "seed {seed}: {served_count} served, {copy_count} copies");
+    }
+}

@@ -1,0 +1,25 @@
+# The planner kept ordering a clip's only holder, whose frames reached nobody
+
+State: fixed
+
+An independent model tester (core) cut the radio link of one sharer in each of four cells, just after the other phones had requested a new clip that only it had watched.
+Its control connection still worked. Up to 35 of about 60 requests were late, and the origin sent 25 copies. 0.3.0 does the same.
+
+**Cause.** Loss was measured per receiver, never per sender. The holder renewed its lease, so the clip had no shortfall and nothing was relayed. Every requester soon
+seemed to be out of range, and fetched its own copy, whereas admission had booked one relayed copy per cell.
+
+**Fix.** If most of a clip's requesters, and at least two, have heard none of 48 consecutive transmissions of a phone that offers the clip, the planner treats that phone as crashed
+for one deadline, and discards their loss samples. A cell's last sharer stays. The rule needs no result from the sender's radio, which on multicast reports lost frames as sent.
+
+| The tester's script, one run each | Late | Longest wait | Origin copies |
+| --- | --- | --- | --- |
+| Bus: before; after | 32; 0 | 23.2; 8.1 s | 26.4; 8.7 |
+| Multicast: before; after | 35; 0 | 22.0; 7.2 s | 25.1; 6.1 |
+
+**Also tried.** Keeping the samples: the test's cell needed 2.2 to 3.1 copies instead of 1.2.
+
+**Cost.** A stall of the whole radio looks the same, and then costs the relayed copy that admission has booked.
+
+**Not covered,** and not tried: an unheard relay, or an unheard holder that alternates with another one.
+
+**Test** in xorcast-planner: `requesters_that_do_not_hear_the_only_holder_share_a_relayed_copy`. Without the fix, 8 of its 20 requests are in time.
