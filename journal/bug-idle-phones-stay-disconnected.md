@@ -8,7 +8,7 @@ An independent model tester (clients) cut 12 idle phones from all servers, but n
 only at its keepalive probe, after 60 s.
 
 **Fix.** During a match, a phone sends its `Status` to one random replica every 10 s. After it has replaced a connection, it sends it to the others too.
-Outside a match the minute remains, so that an idle phone does not wake its radio all night.
+Outside a match and [without a radio link](bug-outage-before-match-delays-catalog.md), the minute remains, so that an idle phone does not wake its radio all night.
 
 **Cost.** 100 messages a second for a cell of 1,000 phones. A probe during a shorter outage leaves that connection waiting for its next retransmission.
 

@@ -10,6 +10,7 @@ use xorcast_phone::{CellId, Phone, PhoneOptions};
 use xorcast_proto::{
     CatalogMessage, CoordinatorMessage, ListingSummary, PhoneId, PhoneMessage, ReplicaIndex, VenueParameters,
 };
+use xorcast_radio::{BusServer, BusServerOptions};
 
 const ATTEMPT_COUNT: u32 = 50;
 /// The backoff alone waits at least 200 ms after each attempt.
@@ -83,4 +84,30 @@ async fn idle_phone_tests_one_connection_periodically_and_all_after_it_has_repla
     drop(accept_connection(1).await);
     let _connection = accept_connection(1).await;
     timeout(STATUS_TIMEOUT, receive_status(&mut reader)).await.expect("the reconnection has caused no status");
+}
+
+/// journal/bug-outage-before-match-delays-catalog.md
+#[tokio::test]
+async fn idle_phone_with_a_radio_link_tests_its_connection_before_the_match() {
+    const STATUS_TIMEOUT: Duration = Duration::from_secs(25);
+    let directory = tempfile::tempdir().unwrap();
+    let (phone, setup, [listener, _]) = start_phone(directory.path()).await;
+    let [frame_log, sender_log, traffic_log] = [None, None, None];
+    let options = BusServerOptions { index: 0, seed: 0, loss_burst_frames: 1.0, frame_log, sender_log, traffic_log };
+    tokio::spawn(BusServer::bind(setup.config.clone(), &setup.radio, options).unwrap().serve(std::future::pending()));
+    let mut status = phone.watch_status();
+    timeout(STATUS_TIMEOUT, status.wait_for(|status| status.radio_cell.is_some())).await.unwrap().unwrap();
+    let acceptor = Acceptor::new(&setup.config, &setup.coordinator.tls).unwrap();
+    let (_, mut reader, mut writer) = loop {
+        if let Ok(connection) = acceptor.accept(listener.accept().await.unwrap().0, 1 << 20, Ok).await {
+            break connection;
+        }
+    };
+    let summary = ListingSummary { digest: Listing::default().compute_digest(), ..Default::default() };
+    writer.send(&CoordinatorMessage::Catalog(Box::new(CatalogMessage::Summary(summary)))).await.unwrap();
+    // The first status follows the handshake.
+    for _ in 0..2 {
+        let receive_status = async { while !matches!(reader.receive().await.unwrap(), PhoneMessage::Status(_)) {} };
+        timeout(STATUS_TIMEOUT, receive_status).await.expect("the idle phone has sent no status");
+    }
 }

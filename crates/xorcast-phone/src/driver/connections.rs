@@ -160,13 +160,19 @@ impl super::Driver {
     }
 
     /// An idle phone learns that a replica has closed its connection only when it sends a packet.
+    /// It can have missed the start of the match in that way, so a phone that has a radio link always probes.
     pub(super) async fn run_connection_probes(self: Arc<Self>, mut is_match_live: watch::Receiver<bool>) {
-        while is_match_live.wait_for(|&is_live| is_live).await.is_ok() && is_match_live.has_changed().is_ok() {
+        let mut statuses = self.status.subscribe();
+        loop {
+            tokio::select! {
+                Ok(_) = is_match_live.wait_for(|&is_live| is_live) => {}
+                _ = statuses.wait_for(|status| status.radio_cell.is_some()) => {}
+            }
             // All phones learn of the match's start together.
-            let mut delay = PROBE_INTERVAL.mul_f64(fastrand::f64());
-            while tokio::time::timeout(delay, is_match_live.wait_for(|&is_live| !is_live)).await.is_err() {
+            tokio::time::sleep(PROBE_INTERVAL.mul_f64(fastrand::f64())).await;
+            while *is_match_live.borrow() || statuses.borrow().radio_cell.is_some() {
                 self.probe_connections(fastrand::choice(self.list_connected_replicas()));
-                delay = PROBE_INTERVAL;
+                tokio::time::sleep(PROBE_INTERVAL).await;
             }
         }
     }
