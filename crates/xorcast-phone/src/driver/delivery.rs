@@ -127,6 +127,11 @@ impl Driver {
 
     /// A send fails only if its connection is ending, which the state machine then learns, or if the phone is stopping.
     fn dispatch_output(&self, state: &mut DeliveryState, now: Timestamp, output: Output) {
+        if let Output::SendToReplica { message: PhoneMessage::RenewLease { .. }, .. }
+        | Output::Radio(RadioCommand::Transmit { .. }) = output
+        {
+            self.consent_used.notify_one();
+        }
         match output {
             Output::SendToReplica { replica, message } => {
                 _ = state.replicas.get(&replica).map(|sender| sender.send(&message))

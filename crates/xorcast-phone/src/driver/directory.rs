@@ -10,7 +10,7 @@ use super::Driver;
 use crate::files::run_blocking;
 
 /// A phone that writes nothing finds a deletion within this time.
-const POLL_INTERVAL: Duration = Duration::from_secs(10);
+pub(super) const POLL_INTERVAL: Duration = Duration::from_secs(10);
 
 impl Driver {
     /// Blocks. Does nothing unless the settings file has been deleted. After `Ok`, the phone holds the directory's lock.
@@ -32,6 +32,15 @@ impl Driver {
         tracing::warn!("the data directory has been deleted, and starts again without consent");
         _ = self.save_settings();
         Ok(())
+    }
+
+    /// A sharer finds a deletion without waiting for the poll, which repeats and reports a failed restoration.
+    pub(super) async fn run_consent_monitor(self: Arc<Self>) {
+        loop {
+            self.consent_used.notified().await;
+            let driver = self.clone();
+            _ = run_blocking(move || driver.restore_directory()).await;
+        }
     }
 
     pub(super) async fn run_directory_monitor(self: Arc<Self>) {

@@ -59,6 +59,8 @@ pub(crate) struct Driver {
     queued_orders: mpsc::Sender<QueuedOrder>,
     /// Notified when the upload count must be written.
     upload_count_changed: Notify,
+    /// Notified when the phone renews a lease or transmits.
+    consent_used: Notify,
     /// The cell whose planner serves the phone.
     cell: watch::Sender<CellId>,
     /// Notified when the device has another network, so that every connection must be opened again.
@@ -130,6 +132,7 @@ impl Driver {
             queued_orders,
             wait_limit: WaitLimit::new(tokio::runtime::Handle::current()),
             upload_count_changed: Notify::new(),
+            consent_used: Notify::new(),
             network_changes: watch::Sender::default(),
             connection_retries: watch::Sender::default(),
             credentials: watch::Sender::new(credentials.clone()),
@@ -164,6 +167,7 @@ impl Driver {
         tasks.spawn(driver.clone().run_queued_orders(order_queue));
         tasks.spawn(driver.clone().run_scrubber());
         tasks.spawn(driver.clone().run_directory_monitor());
+        tasks.spawn(driver.clone().run_consent_monitor());
         tasks.spawn(driver.clone().run_placement_timer());
         tasks.spawn(driver.clone().run_delivery_timer(cluster.get_emulated_rtt()));
         tasks.spawn(driver.clone().run_jobs(urgent_queue));

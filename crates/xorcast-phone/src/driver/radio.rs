@@ -350,6 +350,17 @@ mod tests {
         assert!(phone.get_status().has_consent && settings_path.exists());
     }
 
+    /// journal/bug-frames-after-directory-deletion.md
+    #[tokio::test]
+    async fn transmission_after_a_deletion_of_the_data_directory_withdraws_the_consent() {
+        let (directory, phone, _receiver) = start_sharer_with_budget().await;
+        std::fs::remove_file(directory.path().join("settings")).unwrap();
+        transmit_stripe(&phone, 1);
+        let (mut status, timeout) = (phone.watch_status(), crate::driver::directory::POLL_INTERVAL / 2);
+        let withdrawal = tokio::time::timeout(timeout, status.wait_for(|status| !status.has_consent)).await;
+        assert!(withdrawal.is_ok(), "the phone shares until the next poll");
+    }
+
     #[test]
     fn changes_of_the_settings_during_a_stall_take_one_thread() {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().max_blocking_threads(2).build();
