@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use xorcast_proto::{ContentId, Hash};
+use xorcast_proto::{ContentId, Hash, Layout};
 
 /// The path at which an origin serves its [`OriginMemory`].
 pub const ORIGIN_MEMORY_PATH: &str = "/v1/memory";
@@ -49,7 +49,32 @@ pub struct CatalogRecord {
     pub staff_tokens: Vec<RecordedToken>,
 }
 
-/// The answer is a later [`CatalogRecord`], or `null`. After a restore, the replica first reads the origin's memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FrozenLayout {
+    pub layout: Layout,
+    /// The encoding hash of the layout's content.
+    #[serde(with = "hex")]
+    pub hash: Hash,
+}
+
+/// What an origin stores. The replicated log has its two parts in separate commands.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OriginRecord {
+    #[serde(flatten)]
+    pub catalog: CatalogRecord,
+    /// Empty until a phone has enrolled.
+    #[serde(default)]
+    pub layouts: Vec<FrozenLayout>,
+}
+
+impl OriginRecord {
+    /// Orders the records. A layout follows its publication, so it can be the only change.
+    pub fn get_position(&self) -> (u64, Option<ContentId>) {
+        (self.catalog.revision, self.layouts.iter().map(|frozen| frozen.layout.content).max())
+    }
+}
+
+/// The answer is a later [`OriginRecord`], or `null`. After a restore, the replica first reads the origin's memory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CatalogRecordQuery {
     pub origin_index: u8,
@@ -57,6 +82,9 @@ pub struct CatalogRecordQuery {
     pub http_address: String,
     /// That of the stored record.
     pub revision: u64,
+    /// The highest content ID among its layouts.
+    #[serde(default)]
+    pub last_layout: Option<ContentId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,4 +97,6 @@ pub struct OriginMemory {
     pub superseded_config: Option<String>,
     pub revoked_token_ids: Vec<u64>,
     pub catalog: CatalogRecord,
+    #[serde(default)]
+    pub layouts: Vec<FrozenLayout>,
 }

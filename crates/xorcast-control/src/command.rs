@@ -162,6 +162,8 @@ pub enum Command {
         token_id: u64,
         caller_id: u64,
     },
+    /// Gives stored contents the layouts that an origin remembers, unless a phone is enrolled.
+    AdoptLayouts(Vec<xorcast_api::FrozenLayout>),
 }
 
 /// A token's ID and its group's ID. Revoking either revokes the token.

@@ -128,7 +128,10 @@ async fn commit_memory(context: &Context, memory: OriginMemory) -> io::Result<()
     for config in parse_configs(&memory)? {
         commit_lost_changes(context, memory.origin_index.into(), &config).await?;
     }
-    let OriginMemory { origin_index, revoked_token_ids, catalog, .. } = memory;
+    let OriginMemory { origin_index, revoked_token_ids, catalog, layouts, .. } = memory;
+    if !layouts.is_empty() {
+        commit_command(context, &Command::AdoptLayouts(layouts)).await?;
+    }
     // This precedes the origin's own revocations, which can have kept some of its tokens.
     if context.venue.read_state().get_unmerged_restore_time(origin_index).is_some() {
         commit_command(context, &Command::MergeTokens(catalog.staff_tokens.clone())).await?;

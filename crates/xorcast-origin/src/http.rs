@@ -126,12 +126,14 @@ async fn get_memory(
     origin_index: u8,
 ) -> Result<Json<OriginMemory>, HttpError> {
     context.access.authenticate_request(&headers)?.require_scope(Scope::Viewer)?;
+    let xorcast_api::OriginRecord { catalog, layouts } = (*context.memory.get_record()).clone();
     Ok(Json(OriginMemory {
         origin_index,
         config: context.config.to_toml(),
         superseded_config: context.memory.superseded_config.clone(),
         revoked_token_ids: context.access.list_revoked_token_ids(),
-        catalog: (*context.memory.get_record()).clone(),
+        catalog,
+        layouts,
     }))
 }
 

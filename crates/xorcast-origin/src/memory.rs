@@ -1,4 +1,4 @@
-//! Keeps the latest [`CatalogRecord`] on disk.
+//! Keeps the latest [`OriginRecord`] on disk.
 //!
 //! A restored cluster sends a new record only after it has read this one, and the new one lists the files that the
 //! restore has dropped. So those files are referenced throughout, and the garbage collector keeps them.
@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
-use xorcast_api::{ApiClient, CatalogRecord, CatalogRecordQuery, ORIGIN_REPORT_INTERVAL};
+use xorcast_api::{ApiClient, CatalogRecordQuery, ORIGIN_REPORT_INTERVAL, OriginRecord};
 use xorcast_net::ClusterConfig;
 use xorcast_proto::Hash;
 
@@ -29,7 +29,7 @@ pub struct CatalogMemory {
     pub unapplied_changes: Vec<String>,
     cluster_id: String,
     file: StateFile,
-    record: Mutex<Arc<CatalogRecord>>,
+    record: Mutex<Arc<OriginRecord>>,
 }
 
 impl CatalogMemory {
@@ -51,12 +51,12 @@ impl CatalogMemory {
         }
     }
 
-    pub fn get_record(&self) -> Arc<CatalogRecord> {
+    pub fn get_record(&self) -> Arc<OriginRecord> {
         lock_mutex(&self.record).clone()
     }
 
     pub fn list_referenced_hashes(&self) -> Vec<Hash> {
-        let record = self.get_record();
+        let record = &self.get_record().catalog;
         record.current_files.iter().chain(&record.retained_files).map(|file| file.encoding_hash).collect()
     }
 
@@ -64,8 +64,11 @@ impl CatalogMemory {
     pub async fn follow_replica(self: Arc<Self>, origin_index: u8, http_address: String, api: ApiClient) {
         let mut is_acknowledging = false;
         loop {
-            let (http_address, revision) = (http_address.clone(), self.get_record().revision);
-            match api.query_catalog_record(&CatalogRecordQuery { origin_index, http_address, revision }).await {
+            let (http_address, (revision, last_layout)) = (http_address.clone(), self.get_record().get_position());
+            match api
+                .query_catalog_record(&CatalogRecordQuery { origin_index, http_address, revision, last_layout })
+                .await
+            {
                 Ok(Some(record)) if self.replace_record(record.clone()) => {
                     let memory = self.clone();
                     run_blocking(move || memory.save_record()).await;
@@ -78,7 +81,7 @@ impl CatalogMemory {
                 run_blocking(move || memory.save_record()).await;
             }
             // The replica delays the response to a write until a query has its revision, so one follows at once.
-            is_acknowledging = !is_acknowledging && self.get_record().revision > revision;
+            is_acknowledging = !is_acknowledging && self.get_record().catalog.revision > revision;
             if !is_acknowledging {
                 tokio::time::sleep(ORIGIN_REPORT_INTERVAL).await;
             }
@@ -86,9 +89,13 @@ impl CatalogMemory {
     }
 
     /// Returns whether `record` is later than the present one.
-    fn replace_record(&self, record: CatalogRecord) -> bool {
+    fn replace_record(&self, mut record: OriginRecord) -> bool {
         let mut current = lock_mutex(&self.record);
-        (record.revision > current.revision).then(|| *current = Arc::new(record)).is_some()
+        // A restored cluster has no phones at first, and can be restored again.
+        if record.layouts.is_empty() {
+            record.layouts.clone_from(&current.layouts);
+        }
+        (record.get_position() > current.get_position()).then(|| *current = Arc::new(record)).is_some()
     }
 
     fn save_record(&self) {

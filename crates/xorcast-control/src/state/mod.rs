@@ -11,6 +11,7 @@ mod clock_steps;
 mod configuration;
 mod demand;
 mod expired_requests;
+mod frozen_layouts;
 mod legacy;
 mod listing;
 mod match_history;
@@ -202,6 +203,7 @@ impl VenueState {
             }
             Command::MergeTokens(ref tokens) => self.merge_tokens(tokens),
             Command::RecordCaller { token_id, caller_id } => self.write_revisions.record_caller(token_id, caller_id),
+            Command::AdoptLayouts(ref layouts) => self.adopt_layouts(layouts),
             Command::ConfirmRestore => self.operations.is_restore_unconfirmed = false,
             Command::WhileIdle { ref command, pauses_admission } => {
                 return self.apply_while_idle(command, pauses_admission);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
-use xorcast_api::{CatalogRecord, CatalogRecordQuery};
+use xorcast_api::{CatalogRecord, CatalogRecordQuery, OriginRecord};
 use xorcast_net::{Address, get_timestamp};
 
 use super::access::require_ready;
@@ -20,8 +20,8 @@ const MEMORY_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub async fn get_catalog_record(
     State(context): ContextState,
-    Json(CatalogRecordQuery { origin_index, http_address, revision }): Json<CatalogRecordQuery>,
-) -> JsonResult<Option<CatalogRecord>> {
+    Json(CatalogRecordQuery { origin_index, http_address, revision, last_layout }): Json<CatalogRecordQuery>,
+) -> JsonResult<Option<OriginRecord>> {
     let address: Address = http_address.parse().map_err(HttpError::for_invalid_input)?;
     // The replica can need this origin's memory to become ready.
     context.reported_origin_addresses.lock().insert(origin_index, address);
@@ -41,14 +41,19 @@ pub async fn get_catalog_record(
             .remembered_revision
             .send_if_modified(|known| (revision > *known).then(|| *known = revision).is_some());
     }
-    if revision >= context.venue.read_state().get_write_revision() {
+    let position = {
+        let state = context.venue.read_state();
+        (state.get_write_revision(), state.list_frozen_layouts().map(|frozen| frozen.layout.content).max())
+    };
+    if (revision, last_layout) >= position {
         return Ok(Json(None));
     }
     // After skipping the terms of an abandoned history, this one's ID no longer bounds its terms.
     let term = context.raft.get_status().term;
     query_state(context, move |_, state| {
         let record = state.get_unmerged_restore_time(origin_index).is_none().then(|| state.build_catalog_record())?;
-        Some(CatalogRecord { history_id: record.history_id.max(term), ..record })
+        let catalog = CatalogRecord { history_id: record.history_id.max(term), ..record };
+        Some(OriginRecord { catalog, layouts: state.list_frozen_layouts().collect() })
     })
     .await
 }

@@ -13,6 +13,7 @@ mod repeated_commands;
 mod replaced_directories;
 #[cfg(target_os = "linux")]
 mod restore_sequences;
+mod restored_layouts;
 mod restores;
 mod safe_changes;
 #[cfg(target_os = "linux")]
