@@ -164,6 +164,8 @@ pub enum Command {
     },
     /// Gives stored contents the layouts that an origin remembers, unless a phone is enrolled.
     AdoptLayouts(Vec<xorcast_api::FrozenLayout>),
+    /// Like `SetPhase`, but a return to `placement` ends no match if the phase has only been `closed` since.
+    ChangePhase(Phase),
 }
 
 /// A token's ID and its group's ID. Revoking either revokes the token.

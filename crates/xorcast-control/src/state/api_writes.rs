@@ -202,6 +202,7 @@ fn can_undo_later_writes(command: &Command) -> bool {
     matches!(
         command,
         SetPhase(_)
+            | ChangePhase(_)
             | SetPeering(_)
             | ImportSeats(_)
             | Publish(_)

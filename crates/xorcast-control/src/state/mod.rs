@@ -135,21 +135,9 @@ impl VenueState {
 
     fn try_apply(&mut self, command: &Command) -> Result<Response, CommandError> {
         match *command {
-            Command::SetPhase(phase) => {
-                self.restoration.lost_changes.clear();
-                self.min_admitted_deadline = Timestamp(0);
-                self.first_reopening_at.take_if(|_| phase != Phase::Closed);
-                if self.phase != Phase::Live {
-                    self.first_live_content = self.catalog.next_content;
-                }
-                if std::mem::replace(&mut self.phase, phase) != phase && phase == Phase::Placement {
-                    self.totals.end_match();
-                    self.staged_parts.clear_parts();
-                    self.purge_versions();
-                }
-                if phase == Phase::Live {
-                    self.allocation.update.allocation.reset_download_limit();
-                }
+            Command::SetPhase(phase) => self.set_phase(phase, false),
+            Command::ChangePhase(phase) => {
+                self.set_phase(phase, self.phase == Phase::Placement || self.write_revisions.is_closed_outside_match());
             }
             Command::SetPeering(is_enabled) => self.is_peering_enabled = is_enabled,
             Command::Publish(ref publications) => {
@@ -235,6 +223,26 @@ impl VenueState {
             }
         }
         Ok(Response::Done)
+    }
+
+    fn set_phase(&mut self, phase: Phase, is_outside_match: bool) {
+        self.write_revisions.set_closed_outside_match(is_outside_match && phase == Phase::Closed);
+        self.restoration.lost_changes.clear();
+        self.min_admitted_deadline = Timestamp(0);
+        self.first_reopening_at.take_if(|_| phase != Phase::Closed);
+        if self.phase != Phase::Live {
+            self.first_live_content = self.catalog.next_content;
+        }
+        if std::mem::replace(&mut self.phase, phase) != phase && phase == Phase::Placement {
+            if !is_outside_match {
+                self.totals.end_match();
+            }
+            self.staged_parts.clear_parts();
+            self.purge_versions();
+        }
+        if phase == Phase::Live {
+            self.allocation.update.allocation.reset_download_limit();
+        }
     }
 
     fn admit_request(

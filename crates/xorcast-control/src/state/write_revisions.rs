@@ -31,9 +31,20 @@ enum Target {
         token_id: u64,
         caller_id: u64,
     },
+    /// Has an entry from a [`Command::ChangePhase`] from `placement` to `closed` until the next phase.
+    ClosureOutsideMatch,
 }
 
 impl WriteRevisions {
+    pub(super) fn is_closed_outside_match(&self) -> bool {
+        self.by_target.contains_key(&Target::ClosureOutsideMatch)
+    }
+
+    pub(super) fn set_closed_outside_match(&mut self, is_closed: bool) {
+        self.by_target.remove(&Target::ClosureOutsideMatch);
+        self.by_target.extend(is_closed.then_some((Target::ClosureOutsideMatch, self.latest)));
+    }
+
     pub(super) fn record_caller(&mut self, token_id: u64, caller_id: u64) {
         self.by_target.entry(Target::Revocation { token_id, caller_id }).or_insert(self.latest);
     }
@@ -53,7 +64,7 @@ impl WriteRevisions {
         };
         let Some(target) = list_targets(command).into_iter().find(is_newer) else { return Ok(()) };
         Err(CommandError::WriteConflict(match target {
-            Target::Phase => "the phase".to_owned(),
+            Target::Phase | Target::ClosureOutsideMatch => "the phase".to_owned(),
             Target::Peering => "the peering switch".to_owned(),
             Target::Seats => "the seat map".to_owned(),
             Target::Config => "the configuration".to_owned(),
@@ -83,7 +94,7 @@ impl WriteRevisions {
 /// A revocation has no target, because no write reverses it.
 fn list_targets(command: &Command) -> Vec<Target> {
     match command {
-        Command::SetPhase(_) => vec![Target::Phase],
+        Command::SetPhase(_) | Command::ChangePhase(_) => vec![Target::Phase],
         Command::SetPeering(_) => vec![Target::Peering],
         Command::ImportSeats(_) => vec![Target::Seats],
         Command::SetConfig { .. } => vec![Target::Config],

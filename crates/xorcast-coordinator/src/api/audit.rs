@@ -47,7 +47,7 @@ pub async fn run_audited_request(claims: Claims, mut request: Request, next: Nex
 pub fn describe_command(command: &Command) -> Option<String> {
     let join_items = |verb: &str, items: Vec<String>| format!("{verb} {}", items.join(", "));
     Some(match command {
-        Command::SetPhase(phase) => format!("set the phase to {}", phase.as_str()),
+        Command::ChangePhase(phase) => format!("set the phase to {}", phase.as_str()),
         Command::SetPeering(is_enabled) => format!("set peering to {is_enabled}"),
         Command::ImportSeats(seats) => {
             let hash = xorcast_coding::hash_bytes(&xorcast_proto::wire::encode_message(seats));

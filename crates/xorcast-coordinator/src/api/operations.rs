@@ -32,8 +32,8 @@ pub async fn set_phase(State(context): ContextState, committer: Committer, Json(
     }
     // The placement makes phones evict pieces, and lets fills take the origins' capacity.
     match phase == Phase::Placement && previous_phase != phase {
-        true => committer.commit_while_idle(Command::SetPhase(phase), false).await?,
-        false => committer.commit_command(Command::SetPhase(phase)).await?,
+        true => committer.commit_while_idle(Command::ChangePhase(phase), false).await?,
+        false => committer.commit_command(Command::ChangePhase(phase)).await?,
     };
     if restored_at.is_some() {
         committer.commit_command(Command::ConfirmRestore).await?;

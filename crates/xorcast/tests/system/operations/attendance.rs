@@ -45,3 +45,23 @@ async fn connected_phone_counts_as_soon_as_a_match_has_ended() {
     )
     .await;
 }
+
+#[tokio::test]
+async fn closing_between_matches_ends_no_match() {
+    run_cluster_script(
+        r#"
+        count_ended_matches() { call_api ${replica_urls[0]}/v1/matches | grep -o 'has_ended.:true' | wc -l; }
+        start_cluster
+        start_phone --no-radio
+        watch_clip goal --retry 20
+        wait_until "call_api ${replica_urls[0]}/v1/matches | grep 'viewer_count.:1'"
+        stop_process $phone_pid
+        for phase in closed closed placement; do xorcast phase $phase; done
+        count_ended_matches | grep -w 0
+        xorcast readiness | grep ' of 1 phones'
+        for phase in closed live closed placement; do xorcast phase $phase; done
+        count_ended_matches | grep -w 1
+        "#,
+    )
+    .await;
+}
