@@ -103,6 +103,10 @@ impl RequestReporter {
             RequestEvent::Readable { stream_bytes } => request.extend_buffer(now, *stream_bytes),
             RequestEvent::ReadableRanges { .. } => {}
             RequestEvent::Refused { reason, .. } => self.close_request(now, serial, RequestStage::Refused(*reason)),
+            // No deadline has been promised to the app yet.
+            RequestEvent::Failed(_) if request.acceptance.is_none() => {
+                self.close_request(now, serial, RequestStage::Cancelled);
+            }
             RequestEvent::Failed(_) => self.close_request(now, serial, RequestStage::Late),
             RequestEvent::Completed(completed) => {
                 request.extend_buffer(now, u64::MAX);

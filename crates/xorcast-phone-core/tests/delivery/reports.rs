@@ -97,3 +97,11 @@ fn each_transmission_of_a_report_has_the_age_of_its_request() {
     let ages_ms = Vec::from_iter(fixture.log.messages.iter().filter_map(select_age));
     assert_eq!(ages_ms, [0, 1500, 4500].map(|delay_ms| DECISION_TIMEOUT.as_millis() + delay_ms));
 }
+
+#[test]
+fn failure_before_the_acceptance_is_not_late() {
+    let mut fixture = Fixture::new();
+    fixture.storage.is_full.store(true, std::sync::atomic::Ordering::Relaxed);
+    fixture.start_download(1, &Clip::new(1, 4));
+    assert_eq!(record_reports(&mut fixture), [RequestStage::Cancelled]);
+}
