@@ -103,8 +103,8 @@ impl Session {
                 check_limit("the content count", contents.len(), MAX_REPORTED_HOLDINGS)?;
                 check_limit("the sender count", wrong_senders.len(), MAX_REPORTED_SENDERS)
             }
-            PhoneMessage::Fill(FillReport::Missing { pieces, .. }) => {
-                check_limit("the missing piece count", pieces.len(), MAX_PIECE_COUNT)
+            PhoneMessage::Fill(FillReport::Missing { pieces, .. } | FillReport::Fetched { pieces, .. }) => {
+                check_limit("the piece count", pieces.len(), MAX_PIECE_COUNT)
             }
             PhoneMessage::ReportSenders { senders, .. } => {
                 check_limit("the sender count", senders.len(), MAX_REPORTED_SENDERS)

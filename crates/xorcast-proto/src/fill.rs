@@ -23,6 +23,8 @@ pub enum FillReport {
     Demand { contents: Vec<ContentId>, wrong_senders: Vec<PhoneId> },
     /// Answers [`FillCommand::Poll`]. The phone's radio is subscribed to `pieces`.
     Missing { content: ContentId, pieces: Vec<PieceIndex> },
+    /// To a new planner: the phone still has `pieces`, which an earlier planner had it fetch for a broadcast.
+    Fetched { content: ContentId, pieces: Vec<PieceIndex> },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

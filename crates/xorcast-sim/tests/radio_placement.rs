@@ -288,3 +288,16 @@ fn phones_that_receive_nothing_do_not_block_a_highlight_after_a_radio_outage() {
         results.assert_full_caches(100..120);
     });
 }
+
+#[test]
+fn new_planner_does_not_fetch_a_highlight_again() {
+    for delay_s in [4.0, 6.0, 8.0] {
+        let mut workload = build_highlight_workload();
+        workload.scenario.bus_mbit_s = 30.0;
+        let crash = EventKind::CoordinatorCrash { target: ReplicaTarget::Index(0) };
+        add_events(&mut workload, [(PUBLISH_TIME_S + delay_s, crash)]);
+        let results = run_workload(workload, Scheme::Coded, DEFAULT_SCALE);
+        assert!(results.origin_copy_count < 1.5, "crash after {delay_s} s: {} copies", results.origin_copy_count);
+        results.assert_full_caches(0..120);
+    }
+}

@@ -6,8 +6,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use xorcast_proto::{
-    ClipOffer, ContentId, FILL_RELAY_PIECES, MAX_OFFERS_PER_PHONE, Manifest, Order, PhoneMessage, PieceIndex, PieceMap,
-    PieceSet, RELAY_BUFFER_PIECES, Signed, Term, Timestamp, fits_phone_size_limit,
+    ClipOffer, ContentId, FILL_RELAY_PIECES, FillReport, MAX_OFFERS_PER_PHONE, Manifest, Order, PhoneMessage,
+    PieceIndex, PieceMap, PieceSet, RELAY_BUFFER_PIECES, Signed, Term, Timestamp, fits_phone_size_limit,
 };
 
 use super::Phone;
@@ -208,6 +208,11 @@ impl Phone {
         }
         for (content, pieces) in fetched {
             self.link.send_to_planner(PhoneMessage::FetchedPieces { content, pieces }, outputs);
+        }
+        if let Some(&(Term { content, .. }, _)) = self.retained.fill_buffer.back() {
+            let terms = self.retained.fill_buffer.iter().filter(|(term, _)| term.content == content);
+            let pieces = terms.map(|(term, _)| term.piece).collect();
+            self.link.send_to_planner(PhoneMessage::Fill(FillReport::Fetched { content, pieces }), outputs);
         }
     }
 

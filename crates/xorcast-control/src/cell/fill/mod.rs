@@ -99,6 +99,9 @@ impl FillScheduler {
                     broadcast.enqueue_pieces(phone, pieces);
                 }
             }
+            PhoneMessage::Fill(FillReport::Fetched { content, ref pieces }) => {
+                self.relays.inherit_relay(now, phone, content, pieces);
+            }
             PhoneMessage::OrderResult { round, outcome } => {
                 return self.pacer.record_result(now, phone, round, outcome);
             }

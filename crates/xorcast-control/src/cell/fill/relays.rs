@@ -41,6 +41,12 @@ impl Relays {
         self.0.remove(&phone);
     }
 
+    /// Records the pieces that an earlier planner had `phone` fetch, unless this one has granted it others.
+    pub fn inherit_relay(&mut self, now: Timestamp, phone: PhoneId, content: ContentId, pieces: &[PieceIndex]) {
+        let pieces = pieces.iter().copied().take(FILL_RELAY_PIECES).collect();
+        self.0.entry(phone).or_insert(Relay { content, pieces, open_grant: None, granted_at: now, is_in_use: false });
+    }
+
     /// Forgets the fetches that will have no usable result.
     pub fn remove_unavailable(&mut self, sharers: &Sharers) {
         self.0.retain(|&phone, relay| {
@@ -78,7 +84,7 @@ impl Relays {
             let pieces: Vec<_> = held_pieces
                 .iter()
                 .copied()
-                .filter(|&piece| std::mem::take(&mut is_missing[usize::from(piece)]))
+                .filter(|&piece| is_missing.get_mut(usize::from(piece)).is_some_and(std::mem::take))
                 .collect();
             relay.is_in_use = !pieces.is_empty();
             (phone, pieces)
