@@ -226,3 +226,48 @@ fn failed_compaction_keeps_every_piece_and_its_retry_releases_the_space() {
     assert!(!cache.has_unused_slots() && count_directory_bytes(directory.path()) < full_bytes);
     assert_eq!(verify_holdings(&open_cache(directory.path())), [(2, 20), (3, 5)].into());
 }
+
+/// The cache is on a tmpfs in a child's mount namespace, which requires `unshare` from util-linux.
+#[cfg(target_os = "linux")]
+#[test]
+fn eviction_that_enlarges_the_index_works_on_a_full_disk() {
+    use std::io::Read;
+    use std::process::{Command, Stdio};
+
+    let mount_point = tempdir().unwrap();
+    let script = r#"mount -t tmpfs -o size=1m tmpfs "$0"; cd "$0"; echo; exec cat"#;
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-ec", script]).arg(mount_point.path());
+    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    child.stdout.as_mut().unwrap().read_exact(&mut [0]).expect("the tmpfs is mounted");
+    let directory = Path::new("/proc").join(child.id().to_string()).join("cwd");
+
+    // The holes in the other clips split the one extent of the last clip into 2,000.
+    let cache = create_cache(&directory, &Vec::from_iter((0..2000).map(|content| (content, 2)).chain([(2000, 2000)])));
+    let index_bytes = fs::metadata(directory.join("index")).unwrap().len();
+    fs::write(directory.join("other"), vec![1; 1 << 20]).unwrap_err();
+    cache.evict_pieces(&Vec::from_iter((0..2000).map(|content| (ContentId(content), 1)))).unwrap();
+    assert!(fs::metadata(directory.join("index")).unwrap().len() > index_bytes + 4096);
+    assert!(!cache.has_unused_slots());
+    assert_eq!(verify_holdings(&open_cache(&directory)).values().sum::<u32>(), 4000);
+    child.wait().unwrap();
+}
+
+#[test]
+fn moved_pieces_survive_a_crash_between_the_truncation_and_the_index() {
+    let directories = [(); 2].map(|()| tempdir().unwrap());
+    let [compacted, crashed] = directories.each_ref().map(|directory| directory.path());
+    let caches = [compacted, crashed].map(|directory| create_cache(directory, &[(1, 30), (2, 40)]));
+    caches[0].evict_pieces(&[(ContentId(1), 5)]).unwrap();
+    // A directory under the second copy's name stops the eviction after the index from before the moves.
+    fs::remove_file(crashed.join("index.copy")).unwrap();
+    fs::create_dir(crashed.join("index.copy")).unwrap();
+    caches[1].evict_pieces(&[(ContentId(1), 5)]).unwrap_err();
+    fs::remove_dir(crashed.join("index.copy")).unwrap();
+    fs::copy(compacted.join("pieces"), crashed.join("pieces")).unwrap();
+
+    let cache = open_cache(crashed);
+    assert_eq!(verify_holdings(&cache), [(1, 5), (2, 40)].into());
+    store_range(&cache, 3, 0..10);
+    assert_eq!(verify_holdings(&open_cache(crashed)), [(1, 5), (2, 40)].into());
+}

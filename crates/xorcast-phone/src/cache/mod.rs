@@ -51,7 +51,24 @@ impl PieceCache {
         let stored = index_file::load_index(directory)?.filter(|(stored_bytes, _)| *stored_bytes == piece_bytes);
         let cache = Self::from_index(directory, piece_bytes, stored.map(|(_, index)| index).unwrap_or_default())?;
         cache.truncate_file(cache.index.read().slot_count)?;
+        cache.recover_compaction()?;
         Ok(cache)
+    }
+
+    /// Finishes a compaction that [`Self::commit`] has truncated the file for, but has not saved the index of.
+    /// The moves follow from the earlier index.
+    fn recover_compaction(&self) -> io::Result<()> {
+        let (moves, used_count) = {
+            let index = self.index.read();
+            (index.plan_compaction(), index.list_slots().count() as Slot)
+        };
+        if !moves.is_empty() && self.get_data_file().get_file().metadata()?.len() == self.get_offset(used_count) {
+            self.index.write().apply_compaction(&moves);
+            if let Err(error) = self.commit() {
+                tracing::warn!(%error, "cannot save the index of a recovered compaction");
+            }
+        }
+        Ok(())
     }
 
     fn from_index(directory: &Path, piece_bytes: usize, index: Index) -> io::Result<Self> {
@@ -247,7 +264,14 @@ impl PieceCache {
         self.get_data_file().get_file().sync_data()?;
         // After an error, either index can be the durable one.
         self.index.write().committed_slot_count = slot_count.max(committed_slot_count);
-        index_file::save_index(&self.directory, &index_bytes)?;
+        match index_file::save_index(&self.directory, &index_bytes) {
+            // A compaction splits extents, so its index can need the space that it frees.
+            Err(error) if error.kind() == io::ErrorKind::StorageFull && slot_count < committed_slot_count => {
+                self.truncate_file(slot_count)?;
+                index_file::save_index(&self.directory, &index_bytes)?;
+            }
+            result => result?,
+        }
         self.index.write().committed_slot_count = slot_count;
         self.truncate_file(slot_count)
     }
