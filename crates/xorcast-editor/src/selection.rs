@@ -53,6 +53,7 @@ pub fn select_new_clips_with_known_ids(
     selection: &Selection,
 ) -> Result<NewClips, EditorError> {
     let selection = &selection.resolve_low_rendition()?;
+    let stored_ids: BTreeSet<_> = known_ids.iter().cloned().collect();
     let listings = paths.iter().map(|path| list_path(path)).collect::<Result<Vec<_>, _>>()?;
     let listed_ids = listings.iter().flat_map(|listing| &listing.clips).map(|(clip_id, _)| clip_id.clone());
     known_ids.extend(selection.clip_id.clone().map_or_else(|| listed_ids.collect(), |clip_id| vec![clip_id]));
@@ -89,13 +90,17 @@ pub fn select_new_clips_with_known_ids(
             indexes.insert_id(&format!("{}.{}", draft.clip_id, extension.display()), index);
         }
     }
+    let selected_ids: BTreeSet<_> = drafts.iter().map(|draft| draft.clip_id.clone()).collect();
+    let find_index = |clip_id: &str| {
+        indexes.find_index(clip_id).filter(|_| selected_ids.contains(clip_id) || !stored_ids.contains(clip_id))
+    };
     let mut other_weights = Vec::new();
     for (path, mut values) in sources {
         values.retain(|draft| {
-            let forecast = get_sole_weight(draft).filter(|_| indexes.find_index(&draft.clip_id).is_none());
+            let forecast = get_sole_weight(draft).filter(|_| find_index(&draft.clip_id).is_none());
             forecast.map(|forecast| other_weights.push(forecast)).is_none()
         });
-        let clip_ids = merge_drafts(&mut drafts, |clip_id| indexes.find_index(clip_id), values)?;
+        let clip_ids = merge_drafts(&mut drafts, find_index, values)?;
         if !clip_ids.is_empty() {
             return Err(EditorError::UnselectedClips { path: path.to_owned(), clip_ids });
         }

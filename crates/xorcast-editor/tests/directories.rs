@@ -89,3 +89,19 @@ fn row_names_the_clip_with_its_exact_id() {
         assert_eq!(drafts.iter().find(|draft| draft.title.is_some()).unwrap().clip_id, "save ");
     }
 }
+
+#[test]
+fn row_with_a_stored_clips_exact_id_does_not_change_a_file_of_that_name() {
+    let directory = tempfile::tempdir().unwrap();
+    let (files, table) = ([directory.path().join("goal.mp4")], directory.path().join("forecast.csv"));
+    std::fs::write(&files[0], BINARY).unwrap();
+    let select_weights = |rows: &str, known_id: &str| {
+        std::fs::write(&table, format!("clip_id,forecast_weight\n{rows}\n")).unwrap();
+        let selection = Selection { table: Some(table.clone()), ..Selection::default() };
+        let clips = xorcast_editor::select_new_clips_with_known_ids(&files, vec![known_id.into()], &selection).unwrap();
+        (clips.drafts[0].forecast_weight, clips.other_weights.first().map(|other| other.forecast_weight))
+    };
+    assert_eq!(select_weights("goal.mp4,50", "goal"), (Some(50.0), None));
+    assert_eq!(select_weights("goal.mp4,50", "goal.mp4"), (None, Some(50.0)));
+    assert_eq!(select_weights("goal.mp4,50\ngoal,2", "goal.mp4"), (Some(2.0), Some(50.0)));
+}
