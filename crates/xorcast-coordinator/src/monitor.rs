@@ -1,10 +1,14 @@
 //! What this replica last observed of the whole venue, for the dashboard.
 
+use std::net::IpAddr;
+
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::broadcast;
 use xorcast_api::{PlacementProgress, Readiness, Status};
 use xorcast_control::RadioState;
 use xorcast_dashboard::{History, PhoneCounts};
+use xorcast_net::RadioReport;
 use xorcast_proto::Epoch;
 
 use crate::query_cache::QueryCache;
@@ -53,8 +57,18 @@ impl Observations {
     }
 }
 
+/// The radios' reports with their source addresses, for a change of `trust` that is being checked.
+pub struct RadioReports(pub broadcast::Sender<(IpAddr, RadioReport)>);
+
+impl Default for RadioReports {
+    fn default() -> Self {
+        Self(broadcast::Sender::new(256))
+    }
+}
+
 #[derive(Default)]
 pub struct Monitor {
+    pub radio_reports: RadioReports,
     pub observations: Mutex<Observations>,
     pub placement: QueryCache<PlacementProgress>,
     pub readiness: QueryCache<Readiness>,

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use serde::Deserialize;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
@@ -15,6 +16,19 @@ pub const REVOCATIONS_PATH: &str = "/v1/revocations";
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// The query of a radio's polls during a rotation, because replicas need not be able to connect to a radio.
+#[derive(Clone, Deserialize)]
+pub struct RadioReport {
+    pub radio_index: usize,
+    /// In PEM.
+    pub certificate: String,
+}
+
+impl RadioReport {
+    /// A running radio reports within this time.
+    pub const TIMEOUT: Duration = POLL_INTERVAL.saturating_mul(3);
+}
+
 /// The union of what every replica has answered. Dropping it ends the polling.
 pub struct RevocationList {
     revoked_ids: watch::Sender<HashSet<u64>>,
@@ -23,10 +37,10 @@ pub struct RevocationList {
 
 impl RevocationList {
     /// Requires a Tokio runtime.
-    pub fn spawn(config: &ClusterConfig) -> Result<Self, ConfigError> {
+    pub fn spawn(config: &ClusterConfig, report: RadioReport) -> Result<Self, ConfigError> {
         let client = build_https_client(config, ServerRole::Coordinator, None)?;
         let revoked_ids = watch::Sender::new(HashSet::new());
-        let task = follow_replicas(Arc::new(config.clone()), client, revoked_ids.clone());
+        let task = follow_replicas(Arc::new(config.clone()), client, report, revoked_ids.clone());
         Ok(Self { revoked_ids, _task: JoinSet::from_iter([task]) })
     }
 
@@ -46,21 +60,33 @@ impl RevocationList {
 async fn follow_replicas(
     mut config: Arc<ClusterConfig>,
     client: reqwest::Client,
+    report: RadioReport,
     revoked_ids: watch::Sender<HashSet<u64>>,
 ) {
+    let query = match config.trust.is_rotating() {
+        true => vec![("radio_index", report.radio_index.to_string()), ("certificate", report.certificate)],
+        false => Vec::new(),
+    };
     loop {
         let urls = config
             .list_http_addresses(ServerRole::Coordinator)
             .into_iter()
             .map(|address| address.format_url(REVOCATIONS_PATH));
-        let _tasks = JoinSet::from_iter(urls.map(|url| poll_replica(client.clone(), url, revoked_ids.clone())));
+        let _tasks =
+            JoinSet::from_iter(urls.map(|url| poll_replica(client.clone(), url, query.clone(), revoked_ids.clone())));
         config = config.wait_for_replica_move().await;
     }
 }
 
-async fn poll_replica(client: reqwest::Client, url: String, revoked_ids: watch::Sender<HashSet<u64>>) {
+async fn poll_replica(
+    client: reqwest::Client,
+    url: String,
+    query: Vec<(&str, String)>,
+    revoked_ids: watch::Sender<HashSet<u64>>,
+) {
     loop {
-        let fetch_ids = async { client.get(&url).timeout(REQUEST_TIMEOUT).send().await?.json::<Vec<u64>>().await };
+        let fetch_ids =
+            async { client.get(&url).query(&query).timeout(REQUEST_TIMEOUT).send().await?.json::<Vec<u64>>().await };
         match fetch_ids.await {
             Ok(ids) => {
                 revoked_ids

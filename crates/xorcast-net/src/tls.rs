@@ -84,21 +84,24 @@ pub fn build_client_tls(
     role: ServerRole,
     identity: Option<&TlsIdentity>,
 ) -> Result<ClientConfig, ConfigError> {
-    let provider = create_provider();
-    let inner = WebPkiServerVerifier::builder_with_provider(parse_roots(trust)?, provider.clone())
-        .build()
-        .map_err(ConfigError::from_tls)?;
-    let builder = ClientConfig::builder_with_details(provider, Arc::new(FixedTime))
+    let builder = ClientConfig::builder_with_details(create_provider(), Arc::new(FixedTime))
         .with_protocol_versions(&[&rustls::version::TLS13])
         .map_err(ConfigError::from_tls)?
         .dangerous()
-        .with_custom_certificate_verifier(Arc::new(RoleVerifier { inner, role }));
+        .with_custom_certificate_verifier(Arc::new(RoleVerifier::new(trust, role)?));
     let mut config = match identity.map(parse_identity).transpose()? {
         Some((chain, key)) => builder.with_client_auth_cert(chain, key).map_err(ConfigError::from_tls)?,
         None => builder.with_no_client_auth(),
     };
     config.resumption = rustls::client::Resumption::disabled();
     Ok(config)
+}
+
+/// Fails unless clients with `trust` accept the certificate in `pem` from a server of `role`.
+pub fn verify_certificate(trust: &TrustAnchors, role: ServerRole, pem: &str) -> Result<(), ConfigError> {
+    let (verifier, time) = (RoleVerifier::new(trust, role)?, FixedTime.current_time().expect("the time is fixed"));
+    let result = verifier.verify_server_cert(&parse_certificate(pem)?, &[], &role.get_server_name(), &[], time);
+    result.map(drop).map_err(ConfigError::from_tls)
 }
 
 /// Returns whether `error`, or one of its causes, reports a certificate from an xorcast authority that is not trusted.
@@ -151,6 +154,13 @@ impl TimeProvider for FixedTime {
 struct RoleVerifier {
     inner: Arc<WebPkiServerVerifier>,
     role: ServerRole,
+}
+
+impl RoleVerifier {
+    fn new(trust: &TrustAnchors, role: ServerRole) -> Result<Self, ConfigError> {
+        let builder = WebPkiServerVerifier::builder_with_provider(parse_roots(trust)?, create_provider());
+        Ok(Self { inner: builder.build().map_err(ConfigError::from_tls)?, role })
+    }
 }
 
 impl ServerCertVerifier for RoleVerifier {

@@ -21,13 +21,16 @@ use super::error::HttpError;
 use super::handler::{ContextState, wait_for_commit};
 use crate::context::Context;
 
-/// The base revision of a connection's current or next request.
+/// The base revision of a connection's current or next request, and the client's address.
 #[derive(Clone)]
-pub struct BaseRevision(Arc<AtomicU64>);
+pub struct BaseRevision {
+    revision: Arc<AtomicU64>,
+    pub client_address: std::net::IpAddr,
+}
 
 impl BaseRevision {
     pub fn new(client: HttpsEndpoint) -> Self {
-        Self(Arc::new(client.prior_revision.into()))
+        Self { revision: Arc::new(client.prior_revision.into()), client_address: client.address.ip().to_canonical() }
     }
 }
 
@@ -38,7 +41,7 @@ pub async fn advance_base_revision(
     next: Next,
 ) -> axum::response::Response {
     let response = next.run(request).await;
-    base_revision.0.store(*context.venue.write_revision.borrow(), Ordering::Relaxed);
+    base_revision.revision.store(*context.venue.write_revision.borrow(), Ordering::Relaxed);
     response
 }
 
@@ -56,7 +59,8 @@ impl FromRequestParts<Arc<Context>> for Committer {
     type Rejection = Infallible;
 
     async fn from_request_parts(parts: &mut Parts, context: &Arc<Context>) -> Result<Self, Infallible> {
-        let ConnectInfo(BaseRevision(revision)) = parts.extensions.get().expect("serve_api adds the connection's info");
+        let ConnectInfo(BaseRevision { revision, .. }) =
+            parts.extensions.get().expect("serve_api adds the connection's info");
         let audit_entry = parts.extensions.get().cloned().expect("check_access audits every write");
         let body: ReceivedBody = parts.extensions.get().cloned().expect("check_access reads every write's body");
         let conditions = parts.extensions.get().cloned().expect("a route that commits is linearizable");

@@ -22,6 +22,7 @@ use super::error::HttpError;
 use super::handler::{ContextState, JsonResult, fetch_survey, query_state, wait_for_commit};
 use super::origin_probe::find_unreached_origin;
 use super::origins::{create_unobserved_error, list_unobserved_origins};
+use super::radios::find_untrusted_radio;
 use crate::admission_pause::build_refusal_command;
 use crate::context::Context;
 use crate::deferred_merge::may_have_deferred_settings;
@@ -216,7 +217,9 @@ fn check_origin_tokens(survey: &ClusterSurvey, next: &ClusterConfig) -> Result<(
 
 async fn check_trust(context: Arc<Context>, current: &ClusterConfig, next: ClusterConfig) -> Result<(), HttpError> {
     build_client_tls(&next.trust, ServerRole::Coordinator, None).map_err(HttpError::for_invalid_input)?;
-    if let Some(server) = find_untrusted_server(current, &next.trust).await {
+    let (server, radio) =
+        tokio::join!(find_untrusted_server(current, &next.trust), find_untrusted_radio(&context, current, &next.trust));
+    if let Some(server) = server.or(radio) {
         let cause = format!("{server} runs with keys that the new `trust` does not accept; give it others first");
         return Err(HttpError::new(StatusCode::CONFLICT, cause));
     }

@@ -13,6 +13,7 @@ mod handler;
 mod operations;
 mod origin_probe;
 mod origins;
+mod radios;
 mod requests;
 mod restoration;
 mod status;
@@ -95,7 +96,7 @@ fn build_router(context: Arc<Context>) -> Router {
     ];
     let mut router = Router::new().route("/healthz", get("ok\n")).route("/readyz", get(status::check_readiness));
     router = router.route(xorcast_net::NODE_REPORT_PATH, get(configuration::get_node_report));
-    router = router.route(xorcast_net::REVOCATIONS_PATH, get(tokens::list_revoked_ids));
+    router = router.route(xorcast_net::REVOCATIONS_PATH, get(radios::list_revoked_ids));
     for (path, handler, permission, consistency) in routes {
         let access_layer = from_fn_with_state((context.clone(), permission, consistency), check_access);
         router = router.route(path, handler.route_layer(access_layer));

@@ -90,10 +90,6 @@ pub async fn list_tokens(State(context): ContextState) -> JsonResult<Vec<StaffTo
     Ok(Json(context.venue.read_state().list_valid_tokens(to_unix_seconds(get_timestamp()), &token_key)))
 }
 
-pub async fn list_revoked_ids(State(context): ContextState) -> Json<Vec<u64>> {
-    Json(context.venue.read_state().get_revoked_token_ids().iter().copied().collect())
-}
-
 /// A returning origin can show that the caller descends from `token_id`, which must not revoke it then.
 async fn record_caller(context: &Context, token_id: u64, caller_id: u64) -> Result<(), HttpError> {
     let origin_count = context.get_latest_config().origins.len() as u8;

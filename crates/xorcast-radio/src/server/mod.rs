@@ -17,7 +17,9 @@ use rustc_hash::FxHashMap;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use xorcast_net::{AcceptPolicy, Acceptor, ClusterConfig, RadioSecrets, RecordLog, RevocationList, accept_client};
+use xorcast_net::{
+    AcceptPolicy, Acceptor, ClusterConfig, RadioReport, RadioSecrets, RecordLog, RevocationList, accept_client,
+};
 use xorcast_proto::{CellId, PhoneId};
 
 use self::cell::{Cell, Logs};
@@ -105,7 +107,8 @@ impl BusServer {
         };
         let cells = cell_ids.clone().map(create_cell).collect();
         let acceptor = Acceptor::new(&config, &secrets.tls).map_err(io::Error::other)?;
-        let revocations = RevocationList::spawn(&config).map_err(io::Error::other)?;
+        let report = RadioReport { radio_index: options.index, certificate: secrets.tls.certificate.clone() };
+        let revocations = RevocationList::spawn(&config, report).map_err(io::Error::other)?;
         let state = ServerState { config, acceptor, revocations, cell_ids, cells, phones: Mutex::default() };
         Ok(Self { listener, state: Arc::new(state) })
     }

@@ -193,3 +193,30 @@ async fn files_with_crlf_and_a_byte_order_mark_are_read_like_the_originals() {
     )
     .await;
 }
+
+/// In the radio's own file it has another address, so nothing answers at the one that the others know.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn keys_are_not_retired_while_an_unreachable_radio_has_the_previous_ones() {
+    run_cluster_script(
+        r#"
+        servers=(coordinator-{0,1,2} origin-{0,1})
+        start_hosts
+        install_files radio-0
+        xorcast keys rotate
+        sed '/^address/s/127.0.0.1/127.0.0.2/' cluster.toml > hosts/radio-0/cluster.toml
+        start_server radio-0
+        for server in ${servers[@]}; do stop_process ${pids[$server]}; install_files $server; start_server $server; done
+        for url in ${replica_urls[@]} ${origin_urls[@]}; do wait_until "call_api $url/readyz"; done
+        expect_error 'radio 0 runs with keys' xorcast keys retire
+
+        stop_process ${pids[radio-0]}; cp -r secrets hosts/radio-0; start_server radio-0
+        # A report from another host does not count.
+        while sleep 0.2; do
+            call_api --interface 127.0.0.3 "${replica_urls[@]/%//v1/revocations?radio_index=0&certificate=}" || true
+        done > /dev/null 2>&1 &
+        xorcast keys retire | grep 'no longer accepted'
+        "#,
+    )
+    .await;
+}
