@@ -2,7 +2,7 @@
 //!
 //! A datagram is a postcard-encoded [`DatagramHeader`] followed by one frame. A [`Bus`] with this phone as its only
 //! station paces, expires, purges and confirms the phone's frames; the link layer arbitrates between phones.
-//! The pacer stops while the link is congested, so the kernel holds few frames that a purge or their expiry would miss.
+//! The pacer stops while the link is congested, so the kernel holds one frame that a purge or its expiry would miss.
 //! The header's sender is not authenticated, so only the network can vouch for it.
 //!
 //! Without a usable interface, or while the system rejects its datagrams, the phone has no cell, so no planner counts
@@ -37,8 +37,12 @@ const DATAGRAM_VERSION: u8 = 1;
 const MAX_DATAGRAM_BYTES: usize = 1472;
 /// The kernel lowers this to its own limit.
 const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
-/// Linux reports a socket as writable until this holds about 14 datagrams, which take 0.17 s at Wi-Fi's lowest rate.
-const SEND_BUFFER_BYTES: usize = 32 << 10;
+/// With this size, Linux reports a socket as writable only while it holds no full datagram. Each datagram that it holds
+/// can wait for one of every other sender on the medium.
+const SEND_BUFFER_BYTES: usize = 2 << 10;
+/// The pacer makes up for this much of a wait for the socket. It exceeds a frame's airtime at Wi-Fi's lowest rate, which
+/// would otherwise be spent twice: in the kernel and in the pacer.
+const MAX_CONGESTION_CREDIT: Duration = Duration::from_millis(15);
 const MAX_DATAGRAMS_PER_BATCH: usize = 128;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -194,7 +198,7 @@ impl MulticastLink {
                 }
                 Some(_) = async { Some(self.sockets.as_ref()?.sender.writable().await) }, if self.is_congested => {
                     self.is_congested = false;
-                    pacer.set_rate(get_timestamp(), mbit_s);
+                    pacer.set_rate(get_timestamp() - MAX_CONGESTION_CREDIT, mbit_s);
                 }
                 () = sleep_until(pacer.next_timeout()) => self.advance_pacer(&mut pacer),
             }

@@ -218,6 +218,24 @@ async fn frames_that_a_slow_link_cannot_carry_wait_where_a_purge_reaches_them() 
 }
 
 #[tokio::test]
+async fn kernel_holds_one_frame_of_a_sender_with_a_small_share_of_the_medium() {
+    if run_in_namespaces() {
+        return;
+    }
+    let switch = create_switch();
+    let mut sender = create_host(&switch, 1).await;
+    let namespace = sender.namespace.0.clone();
+    let run_tc = |arguments: &str| run_ip(&format!("netns exec {namespace} tc {arguments}"));
+    // Each of 40 senders has this share of 2 Mbit/s, so one frame takes the 0.25 s that may follow an opt-out.
+    run_tc("qdisc add dev wlan1 root tbf rate 50kbit burst 2000 limit 2000000");
+    sender.endpoint.radio.send_command(build_transmit(&[5], 12, None));
+    sender.endpoint.expect_events([DROPPED]).await;
+    let statistics = run_tc("-statistics -raw qdisc show dev wlan1");
+    let field = statistics.split_whitespace().skip_while(|&field| field != "backlog").nth(1).unwrap();
+    assert!(field.trim_end_matches('b').parse::<usize>().unwrap() < 2 * FRAME_BYTES, "{statistics}");
+}
+
+#[tokio::test]
 async fn frames_expire_while_the_sender_is_suspended() {
     if run_in_namespaces() {
         return;
