@@ -23,6 +23,9 @@ use crate::protocol::{
 
 /// A download fails after this long without a byte.
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
+/// An origin ignores an immediate return. This delay suffices up to a `control_rtt_ms` of about 1,000, because the new
+/// connection takes three more round trips.
+const RETURN_DELAY: Duration = Duration::from_secs(1);
 const MAX_ERROR_BODY_BYTES: usize = 4096;
 /// rustls reads 4 kB at a time; this buffer saves most of those system calls.
 const SOCKET_BUFFER_BYTES: usize = 64 << 10;
@@ -71,7 +74,7 @@ impl FillClient {
         Self { origin_index: origin_index % self.addresses.len(), connection: None, ..self }
     }
 
-    /// Returns the verified `pieces`, trying each origin once. Outside the placement phase, `grant` is required.
+    /// Returns the verified `pieces`, trying each origin. Outside the placement phase, `grant` is required.
     /// After an error, the caller retries with a backoff. Cancel safe.
     pub async fn download_pieces(
         &mut self,
@@ -96,14 +99,13 @@ impl FillClient {
         parts: &[FillPart<'_>],
         grant: Option<&Signed<FillGrant>>,
     ) -> Result<Bytes, FillError> {
-        let mut result = self.request_parts(parts, grant).await;
-        for _ in 1..self.addresses.len() {
-            if result.is_err() {
-                self.select_next_origin();
-                result = self.request_parts(parts, grant).await;
+        let mut errors = Vec::new();
+        loop {
+            match self.request_parts(parts, grant).await {
+                Err(error) => self.prepare_retry(&mut errors, error, grant.is_some()).await?,
+                result => return result,
             }
         }
-        result
     }
 
     /// Returns those pieces of `parts` whose bytes in `data` do not match the origin's signed hashes. The limits of
@@ -116,14 +118,13 @@ impl FillClient {
     ) -> Result<Vec<PieceIndex>, FillError> {
         let mut verifier = FillVerifier::new(self.geometry, parts);
         verifier.digest_pieces(data);
-        let mut result = self.compare_digests(parts, &verifier, grant).await;
-        for _ in 1..self.addresses.len() {
-            if result.is_err() {
-                self.select_next_origin();
-                result = self.compare_digests(parts, &verifier, grant).await;
+        let mut errors = Vec::new();
+        loop {
+            match self.compare_digests(parts, &verifier, grant).await {
+                Err(error) => self.prepare_retry(&mut errors, error, grant.is_some()).await?,
+                result => return result,
             }
         }
-        result
     }
 
     pub fn is_connected(&self) -> bool {
@@ -135,9 +136,29 @@ impl FillClient {
         self.connection = None;
     }
 
-    fn select_next_origin(&mut self) {
-        self.origin_index = (self.origin_index + 1) % self.addresses.len();
+    /// Selects the origin for the next attempt, or returns `error`. `errors` has the earlier attempts' origins and errors.
+    async fn prepare_retry(
+        &mut self,
+        errors: &mut Vec<(usize, FillError)>,
+        error: FillError,
+        has_grant: bool,
+    ) -> Result<(), FillError> {
+        errors.push((self.origin_index, error));
+        // The origin that is unreachable can hold the cap lease. Another takes it only if the phone returns.
+        let is_return_due = has_grant
+            && errors.len() == self.addresses.len()
+            && errors.iter().any(|(_, error)| matches!(error, FillError::Transport { .. }));
+        let standby = errors.iter().find(|(_, error)| matches!(error, FillError::Refused { status: 503, .. }));
+        self.origin_index = match standby {
+            _ if errors.len() < self.addresses.len() => (self.origin_index + 1) % self.addresses.len(),
+            Some(&(standby_index, _)) if is_return_due => {
+                tokio::time::sleep(RETURN_DELAY).await;
+                standby_index
+            }
+            _ => return Err(errors.pop().expect("`error` has been pushed").1),
+        };
         self.connection = None;
+        Ok(())
     }
 
     fn build_verification_error(&self) -> FillError {

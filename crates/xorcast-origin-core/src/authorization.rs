@@ -69,10 +69,6 @@ impl Permission {
         matches!(self.key.id, AllowanceId::Acceptance(_))
     }
 
-    pub fn is_download(&self) -> bool {
-        self.key.id == AllowanceId::Download
-    }
-
     pub fn is_seek(&self) -> bool {
         matches!(self.key.id, AllowanceId::Seek(_))
     }
@@ -115,6 +111,12 @@ pub struct VerifiedFill {
 }
 
 impl VerifiedFill {
+    /// Distinguishes a repetition of this fill, which can move the lease, from the phone's other fills.
+    pub fn with_first_piece(mut self, encoding_hash: &Hash, piece: PieceIndex) -> Self {
+        self.permission.clip_key = get_clip_key(encoding_hash) ^ u64::from(piece);
+        self
+    }
+
     /// Returns the terms of an editor's download of a whole clip. It has a fill's priority, and no limit on its amount.
     pub fn for_download(now: Timestamp, encoding_hash: &Hash) -> Self {
         let key = AllowanceKey { phone: EDITOR_PHONE_ID, id: AllowanceId::Download, is_for_hashes: false };

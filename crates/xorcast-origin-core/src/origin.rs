@@ -230,9 +230,7 @@ impl<S: PieceSource> Origin<S> {
         if byte_count == 0 {
             permission.deadline = now;
         }
-        if permission.is_download() {
-            self.redirector.record_fetch(now, connection, permission.get_redirect_key(None), &self.lease);
-        }
+        self.redirector.record_fetch(now, connection, permission.get_redirect_key(None), &self.lease);
         self.remove_transfer(key);
         if !self.queue.has_capacity(connection, permission.priority) {
             self.reject_fetch(key, FetchRejection::Unavailable);
@@ -353,7 +351,7 @@ impl<S: PieceSource> Origin<S> {
         connections.retain(|&connection| !self.redirector.is_kept(now, connection));
         for connection in connections {
             for key in self.queue.list_keys(connection) {
-                if let Some(redirect_key) = self.queue.get_entry(key).and_then(|entry| entry.get_redirect_key()) {
+                if let Some(redirect_key) = self.queue.get_entry(key).map(|entry| entry.get_redirect_key()) {
                     self.redirector.record_redirect(now, redirect_key);
                 }
                 self.reject_fetch(key, FetchRejection::Unavailable);

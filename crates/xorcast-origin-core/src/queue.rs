@@ -38,9 +38,9 @@ impl<C: ClipPieces> Entry<C> {
         }
     }
 
-    pub fn get_redirect_key(&self) -> Option<RedirectKey> {
+    pub fn get_redirect_key(&self) -> RedirectKey {
         match self {
-            Self::Loading(fetch) => Some(fetch.get_redirect_key()),
+            Self::Loading(fetch) => fetch.get_redirect_key(),
             Self::Ready(transfer) => transfer.get_redirect_key(),
         }
     }

@@ -28,7 +28,7 @@ const MAX_LEASE_WAIT: Duration =
 /// A holder that has yielded to a needed origin keeps its phones this long, because a few fetches need no more.
 const YIELD_WAIT: Duration = Duration::from_millis(250);
 
-/// The phone, the clip and the last piece of a fetch, which its repetitions keep. An editor's download has no piece.
+/// The phone, the clip and the last piece of a fetch, which its repetitions keep. A fill has no last piece.
 pub(crate) type RedirectKey = (PhoneId, u64, Option<PieceIndex>);
 
 #[derive(Default)]

@@ -79,10 +79,9 @@ impl<C: ClipPieces> Transfer<C> {
         if self.permission.is_acceptance() { self.unit_bytes * self.unsent_units.end } else { u64::MAX }
     }
 
-    /// Returns `None` for a phone's fill, which does not move the lease.
-    pub fn get_redirect_key(&self) -> Option<RedirectKey> {
+    pub fn get_redirect_key(&self) -> RedirectKey {
         let last_piece = self.selection.as_ref().and_then(|selection| selection.query.pieces().last().copied());
-        (!self.is_fill() || self.permission.is_download()).then(|| self.permission.get_redirect_key(last_piece))
+        self.permission.get_redirect_key(last_piece)
     }
 
     pub fn is_fill(&self) -> bool {

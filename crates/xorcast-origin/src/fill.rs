@@ -68,7 +68,7 @@ pub async fn get_fill(
         context.metrics.free_fill_bytes.inc_by(reader.count_remaining() as u64);
     }
     let body = match capped_fill {
-        Some(fill) => pace_body(&context, fill, reader).await?,
+        Some(fill) => pace_body(&context, fill.with_first_piece(&parts[0].0, parts[0].1[0]), reader).await?,
         None => Body::from_stream(stream::iter(std::iter::from_fn(move || {
             (reader.count_remaining() > 0).then(|| reader.read_chunk(FREE_CHUNK_BYTES, usize::MAX))
         }))),

@@ -100,6 +100,28 @@ async fn live_fills_and_fetches_share_the_cap() {
 }
 
 #[tokio::test]
+async fn live_fill_of_a_phone_that_cannot_reach_the_holder_moves_the_lease() {
+    let cluster = Cluster::start(2).await;
+    let (clip, pieces) = (cluster.upload_clip(100_000).await, [1, 300, 900]);
+    cluster.set_live_phase().await;
+    cluster.assert_pieces_are_served(0, &clip, &pieces).await;
+    let grant = FillGrant { phone: PHONE, byte_count: 100_000, expires_at: get_timestamp() + 2 * TIMEOUT };
+    let grant = cluster.setup.coordinator.signing_key.sign(grant);
+    // This socket does not listen, so it refuses connections.
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let create_client = |unreachable_index: usize| {
+        let mut config = cluster.setup.config.clone();
+        config.origins[unreachable_index].http_address = socket.local_addr().unwrap().into();
+        xorcast_origin_client::FillClient::new(&config, &cluster.setup.issue_token(Scope::Phone(PHONE))).unwrap()
+    };
+    let data = create_client(0).download_pieces(&clip.hash, &pieces, Some(&grant)).await.unwrap();
+    assert!(data == clip.encode_pieces(&pieces));
+    let parts = [FillPart { encoding_hash: &clip.hash, pieces: &pieces }];
+    assert!(create_client(1).find_wrong_pieces(&parts, &data, Some(&grant)).await.unwrap().is_empty());
+}
+
+#[tokio::test]
 async fn standby_serves_only_while_the_first_origin_is_down() {
     let mut cluster = Cluster::start(2).await;
     let (clip, pieces) = (cluster.upload_clip(100_000).await, [1, 300, 900]);

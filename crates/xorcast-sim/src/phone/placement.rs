@@ -268,6 +268,9 @@ impl PhoneNode {
     ) {
         let fill =
             batch.fill_grant.as_ref().and_then(|grant| self.placement.verify_grant(runtime.context, self.id, grant));
+        let fill = fill.zip(batch.ranges.first()).map(|(fill, range)| {
+            fill.with_first_piece(&range.entry.encoding_hash, range.list_range.start as PieceIndex)
+        });
         let batch_count = batch.count_pieces();
         let batch_bytes = u64::from(batch_count) * runtime.context.parameters.geometry.piece_bytes();
         let signature_bytes = batch_bytes.div_ceil(VERIFIED_CHUNK_BYTES) * FILL_HEADER_BYTES;

@@ -5,6 +5,7 @@ use std::process::Stdio;
 use tokio::io::{AsyncReadExt, copy, copy_bidirectional};
 use tokio::net::{TcpListener, TcpStream};
 use xorcast_harness::wait_until;
+use xorcast_net::reserve_loopback_address;
 use xorcast_phone::Phone;
 use xorcast_phone::console::{Command, ConsoleClient, TOKEN_VARIABLE};
 
@@ -99,4 +100,26 @@ async fn radio_abandons_its_connection_when_the_phone_reconnects() -> Result<()>
     phone.update_credentials(options.cluster, options.token)?;
     tokio::time::timeout(Duration::from_secs(20), connections.changed()).await??;
     wait_until("the radio", TIMEOUT, has_radio).await
+}
+
+#[tokio::test]
+#[should_panic(expected = "the fill of the phone without a planner")]
+async fn phone_that_reaches_only_standbys_gets_a_clip_of_an_idle_match() {
+    let _permit = acquire_cluster_permit().await;
+    let cluster = start_cluster(0).await.unwrap();
+    let other_phone = Phone::start(cluster.build_app_options(PhoneId(PHONE.0 + 1), 7_000_000)).await.unwrap();
+    wait_until("the connections", TIMEOUT, async || Ok(other_phone.get_status().connected_replica_count > 1))
+        .await
+        .unwrap();
+    cluster.operator.start_match().await.unwrap();
+    let mut options = cluster.build_app_options(PHONE, 7_000_000);
+    options.cluster.coordinators[0].phone_address = reserve_loopback_address().unwrap();
+    let phone = Phone::start(options).await.unwrap();
+    [&other_phone, &phone].into_iter().for_each(|phone| phone.set_fill_allowed(true));
+    cluster.operator.publish_clips([generate_clip("goal", 1)]).await.unwrap();
+    let has_pieces = |phone: &Phone| Ok(phone.get_status().fill.stored_bytes > 0);
+    wait_until("the other phone's fill", TIMEOUT, async || has_pieces(&other_phone)).await.unwrap();
+    wait_until("the fill of the phone without a planner", Duration::from_secs(10), async || has_pieces(&phone))
+        .await
+        .unwrap();
 }
