@@ -64,6 +64,9 @@ pub struct Status {
     /// Indexed by origin; `None` if it does not answer.
     pub origin_versions: Vec<Option<ServerVersion>>,
     pub is_clock_wrong: bool,
+    /// The replica reaches a majority, but has waited for seconds for a commit.
+    #[serde(default)]
+    pub is_commit_stalled: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -92,6 +92,8 @@ pub struct Context {
     pub is_shutting_down: watch::Sender<bool>,
     /// See [`crate::log_lag`].
     pub is_lagging: AtomicBool,
+    /// See [`crate::commit_stall`].
+    pub is_commit_stalled: AtomicBool,
     /// Indexed by replica.
     pub links: Vec<PeerLink>,
     pub lease_voter: Mutex<LeaseVoter>,

@@ -144,6 +144,7 @@ impl Coordinator {
             replica_view: watch::Sender::default(),
             is_shutting_down: watch::Sender::default(),
             is_lagging: Default::default(),
+            is_commit_stalled: Default::default(),
             links: peers.list_replicas().map(|_| Default::default()).collect(),
             lease_voter: Mutex::new(LeaseVoter::new(get_timestamp())),
             order_log: order_log_path.map(open_order_log).transpose()?,

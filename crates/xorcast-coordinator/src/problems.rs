@@ -9,6 +9,7 @@ use xorcast_net::{
     ClusterConfig, ClusterSurvey, Dependency, NodeReport, SampleError, ServerRole, Survey, get_timestamp,
 };
 
+use crate::commit_stall::COMMIT_STALL_TIMEOUT;
 use crate::context::{ClockState, Context};
 use crate::origin_memory::list_unmerged_origins;
 
@@ -44,6 +45,13 @@ pub fn list_server_problems(context: &Context) -> Vec<Problem> {
         problems.push(Problem {
             summary: format!("Replica {own_index} has fallen behind the log, and has given up its cells"),
             remedy: format!("Check the disk and the network of replica {own_index}; it returns when it has caught up"),
+        });
+    }
+    if context.is_commit_stalled.load(Ordering::Relaxed) {
+        problems.push(Problem {
+            summary: format!("Replica {own_index} has waited over {COMMIT_STALL_TIMEOUT:?} for a commit"),
+            remedy: "Check the replicas' disks, and TCP to each `peer_address`; without commits, requests are refused"
+                .to_owned(),
         });
     }
     let (survey, config) = (context.get_survey(), context.get_latest_config());

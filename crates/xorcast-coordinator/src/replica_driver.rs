@@ -10,6 +10,7 @@ use tokio::sync::mpsc;
 use xorcast_control::{Heartbeat, Replica, ReplicaInput};
 use xorcast_net::{get_process_cpu_time, get_timestamp, sleep_until};
 
+use crate::commit_stall::monitor_commit_stall;
 use crate::context::{ClockState, Context, ReplicaView};
 use crate::cpu_starvation::StarvationDetector;
 use crate::leadership::rebalance_leadership;
@@ -45,6 +46,7 @@ pub async fn drive_replica(
     while heartbeats.try_recv().is_ok() {}
     tokio::spawn(rebalance_leadership(context.clone()));
     tokio::spawn(monitor_log_lag(context.clone()));
+    tokio::spawn(monitor_commit_stall(context.clone()));
 
     let mut replica = Replica::new(context.control_config.clone(), get_timestamp());
     let mut starvation = StarvationDetector::new(get_timestamp(), get_process_cpu_time());

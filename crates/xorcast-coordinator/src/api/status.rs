@@ -1,5 +1,7 @@
 //! Handlers that report on the cluster, and those that origins call.
 
+use std::sync::atomic::Ordering;
+
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::HeaderMap;
@@ -19,7 +21,9 @@ use crate::problems::{describe_version, list_origin_versions, list_server_proble
 
 pub async fn check_readiness(State(context): ContextState) -> Result<&'static str, HttpError> {
     require_ready(&context)?;
-    if context.has_majority() {
+    if context.is_commit_stalled.load(Ordering::Relaxed) {
+        Err(HttpError::for_unavailable_service("the replica's log entries are not being committed"))
+    } else if context.has_majority() {
         Ok("ready\n")
     } else {
         Err(HttpError::for_unavailable_service("the replica reaches no majority"))
@@ -66,6 +70,7 @@ pub fn build_status(context: &Context) -> Status {
         server_version,
         origin_versions: list_origin_versions(context),
         is_clock_wrong: context.clock_state.borrow().is_wrong(),
+        is_commit_stalled: context.is_commit_stalled.load(Ordering::Relaxed),
     }
 }
 

@@ -142,6 +142,17 @@ impl<A: Application> RaftNode<A> {
         })
     }
 
+    /// Returns whether the log has an entry that is not applied, or this replica leads without a majority's answers.
+    pub fn is_awaiting_quorum(&self) -> bool {
+        self.raft.get().is_some_and(|raft| {
+            let receiver = raft.metrics();
+            let metrics = receiver.borrow_watched();
+            let is_answered = metrics.last_quorum_acked.is_some_and(|time| time.into_inner().elapsed() < LEADER_LEASE);
+            metrics.last_log_index > metrics.last_applied.map(|log_id| log_id.index)
+                || (metrics.state.is_leader() && !is_answered)
+        })
+    }
+
     /// Lists the replicas without whose answer [`super::recovery`] cannot continue.
     pub fn list_awaited_replicas(&self) -> BTreeSet<ReplicaIndex> {
         if self.log_store.is_current() { BTreeSet::new() } else { self.absent_replicas.lock().clone() }

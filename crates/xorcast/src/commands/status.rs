@@ -44,6 +44,8 @@ pub fn run(Arguments { api }: Arguments) -> anyhow::Result<()> {
         serving.len()
     );
     anyhow::ensure!(has_leader(&reports), "the replicas have had no leader for {ELECTION_TIMEOUT:?}");
+    let can_commit = serving.iter().any(|status| status.leader == Some(status.replica) && !status.is_commit_stalled);
+    anyhow::ensure!(can_commit, "the leader cannot commit to the log");
     Ok(())
 }
 

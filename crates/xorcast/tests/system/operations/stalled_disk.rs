@@ -3,10 +3,8 @@
 use super::run_cluster_script;
 
 /// A preloaded library blocks a replica's flushes while its file `$STALL_FILE` exists.
-#[tokio::test]
-async fn replica_with_a_stalled_disk_gives_up_its_cells_until_it_recovers() {
-    run_cluster_script(
-        r#"
+async fn run_script_with_stallable_disks(script: &str) {
+    let setup = r#"
         cat > stall.c << 'END'
 #include <stdlib.h>
 #include <sys/syscall.h>
@@ -21,6 +19,14 @@ END
         for index in 0 1; do start_origin $index; done
         for index in 0 1 2; do wait_for_replica $index; done
         wait_for_status 'Origins: +2 of 2'
+        "#;
+    run_cluster_script(&format!("{setup}{script}")).await;
+}
+
+#[tokio::test]
+async fn replica_with_a_stalled_disk_gives_up_its_cells_until_it_recovers() {
+    run_script_with_stallable_disks(
+        r#"
         for role in follower leader; do publish_clip $role; done
         xorcast phase live
         for role in follower leader; do
@@ -37,6 +43,23 @@ END
             rm stall-$index
             wait_for_status "^$index +1 .*(follower|leader)"
         done
+        "#,
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn status_fails_while_two_stalled_disks_prevent_every_commit() {
+    run_script_with_stallable_disks(
+        r#"
+        leader=$(xorcast status | awk '/leader$/ { print $1; exit }')
+        touch stall-$(((leader + 1) % 3)) stall-$(((leader + 2) % 3))
+        timeout 3 xorcast peering off || true
+        timeout 30 bash -c "until xorcast status | grep 'Problem: Replica . has waited .* for a commit'; do sleep 0.2; done"
+        if xorcast status; then exit 1; fi
+        wait_until "call_api ${replica_urls[leader]}/readyz 2>&1 | grep 503"
+        rm stall-?
+        wait_until "xorcast status > status.txt && ! grep Problem status.txt"
         "#,
     )
     .await;
