@@ -14,7 +14,7 @@ The send buffer has 32 KiB, and the pacer stops while the socket is not writable
 
 ## Cost
 
-One `poll` call per frame. The kernel still holds about 14 datagrams, which take 0.17 s at Wi-Fi's lowest rate.
+One `poll` call per frame. The kernel still held about 14 datagrams, which was [too many on a shared medium](bug-shared-medium-frames-after-opt-out.md).
 
 ## Test
 
