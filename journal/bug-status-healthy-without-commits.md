@@ -12,6 +12,8 @@ All three counted heartbeats. The monitor of the log's lag compares a replica wi
 
 A replica reports a stall after 5 s in which it has applied nothing although its log has a later entry, or in which it has led without a majority's answers. That is a problem in `status` and on the dashboard, and `/readyz` is 503. `status` fails if the leader reports it.
 
+The first version reported an idle cluster of one replica, whose leader gets no answers.
+
 The stall is only reported. Treating it as a lag would make every replica give up its cells, and accepted requests would lose their planners.
 
 ## Cost

@@ -149,7 +149,7 @@ impl<A: Application> RaftNode<A> {
             let metrics = receiver.borrow_watched();
             let is_answered = metrics.last_quorum_acked.is_some_and(|time| time.into_inner().elapsed() < LEADER_LEASE);
             metrics.last_log_index > metrics.last_applied.map(|log_id| log_id.index)
-                || (metrics.state.is_leader() && !is_answered)
+                || (metrics.state.is_leader() && !is_answered && self.network.peers.count_replicas() > 1)
         })
     }
 
