@@ -17,6 +17,8 @@ The send buffer holds one datagram, and the others wait in the pacer. After a wa
 | 2 Mbit/s | 152 and 163 | 0 |
 | 6 Mbit/s | 176 and 99 | 0 |
 
+The control at 100 Mbit/s failed on the overloaded machine with both versions: 255, 4 and 67 late frames with the fix, and 44, 9 and 162 without. Orders were late there too, and the script times frames in a process of its own, so the likely cause is the lack of CPU time.
+
 ## Cost
 
 The one datagram still waits for one of each other sender: 0.25 s with about 45 backlogged senders at 2 Mbit/s. A Wi-Fi driver can no longer aggregate one phone's frames, which was not measured, for lack of such hardware.
