@@ -172,9 +172,4 @@ mod tests {
         assert!(!is_renewal_selected(2, 1, |_| {}));
         assert!(!is_renewal_selected(0, 2, |claims| claims.id += 1));
     }
-
-    #[test]
-    fn expired_renewal_does_not_replace_a_valid_token() {
-        assert!(!is_renewal_selected(1, 2, |claims| claims.expires_at = Timestamp(1)));
-    }
 }

@@ -198,3 +198,25 @@ async fn failed_writes_of_the_token_and_the_listing_are_repeated() -> Result<()>
     wait_until("the token", RECOVERY_TIMEOUT, is_token_stored).await?;
     wait_until("the listing", RECOVERY_TIMEOUT, || async { Ok(options.data_directory.join("catalog").exists()) }).await
 }
+
+#[tokio::test]
+async fn expired_renewal_does_not_replace_a_valid_token() -> Result<()> {
+    use xorcast_net::{Claims, Token};
+
+    let _permit = acquire_cluster_permit().await;
+    let cluster = start_cluster(1).await?;
+    let mut options = cluster.build_app_options(PHONE, 0);
+    let mut next = xorcast_net::ClusterSetup::generate_successor(&options.cluster)?;
+    next.config.revision += 1;
+    cluster.operator.api.set_config(next.config.to_toml()).await?;
+    options.cluster = next.config;
+    let claims = Claims { expires_at: xorcast_proto::Timestamp(1), ..options.token.read_unverified_claims()? };
+    fs::create_dir_all(&options.data_directory)?;
+    fs::write(
+        options.data_directory.join("renewed-token"),
+        Token::issue(claims, &next.coordinator.token_key).as_str(),
+    )?;
+    let phone = Phone::start(options).await?;
+    assert!(phone.get_catalog().wait_until_synchronized(RECOVERY_TIMEOUT).await);
+    Ok(())
+}
