@@ -12,7 +12,8 @@ opposite case: an expired renewal replaced a valid token.
 ## Fix
 
 Of two tokens with one ID, it prefers the one under a trusted key, then the unexpired one, then the one under the newest key.
+The expiry check [depended on the phone's clock](bug-fast-clock-discards-renewal.md), so a replica now makes it.
 
 ## Test
 
-Both tests in `xorcast-phone/src/driver/configuration.rs`.
+The test in `xorcast-phone/src/driver/configuration.rs`, and `expired_renewal_does_not_replace_a_valid_token` in `xorcast/tests/system/phone/storage_recovery.rs`.

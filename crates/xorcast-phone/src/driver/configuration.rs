@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use xorcast_net::{ClusterConfig, ConfigError, Connector, ServerRole, Token, get_timestamp, replace_file};
+use xorcast_net::{ClusterConfig, ConfigError, Connector, ServerRole, Token, replace_file};
 use xorcast_proto::{ConfigUpdate, Timestamp};
 
 use super::Driver;
@@ -38,12 +38,10 @@ pub(super) fn load_latest_credentials(mut options: PhoneOptions) -> PhoneOptions
 }
 
 /// Returns `renewed_token` if it has the ID of `token` and ranks higher: first by a key that the cluster trusts, then by
-/// being unexpired, then by the cluster's newest key.
+/// the cluster's newest key. The phone's clock can have any offset, so only a replica can tell whether one has expired.
 fn select_token(cluster: &ClusterConfig, token: &Token, renewed_token: Option<Token>) -> Token {
-    let (trusted_keys, now) = (cluster.trust.token_key, get_timestamp());
-    let checks =
-        [(trusted_keys, Timestamp(0)), (trusted_keys, now), (trusted_keys.without_previous_key(), Timestamp(0))];
-    let rank_token = |token: &Token| checks.map(|(key, time)| token.verify(&key, time).is_ok());
+    let keys = [cluster.trust.token_key, cluster.trust.token_key.without_previous_key()];
+    let rank_token = |token: &Token| keys.map(|key| token.verify(&key, Timestamp(0)).is_ok());
     let get_id = |token: &Token| token.read_unverified_claims().map(|claims| claims.id);
     let is_better = |renewed: &Token| get_id(renewed) == get_id(token) && rank_token(renewed) > rank_token(token);
     renewed_token.filter(is_better).unwrap_or_else(|| token.clone())
@@ -81,6 +79,7 @@ impl Driver {
         if cluster.get_cluster_id() != current.cluster.get_cluster_id() {
             return Err(CredentialError::OtherCluster);
         }
+        self.app_token.lock().clone_from(&token);
         self.replace_credentials(
             |current| Ok(if current.is_superseded_by(&cluster) { cluster } else { current.clone() }),
             |cluster, current| select_token(cluster, &token, Some(current.clone())),
@@ -89,6 +88,17 @@ impl Driver {
         self.update_status(|status| status.rejection = None);
         self.network_changes.send_replace(());
         Ok(())
+    }
+
+    /// Replaces `expired_token` with the app's token, which can outlast its renewal while the rotation is in progress.
+    pub(super) fn discard_expired_renewal(&self, expired_token: &Token) {
+        let choose_token = |cluster: &ClusterConfig, current: &Token| {
+            let app_token = self.app_token.lock().clone();
+            let is_trusted = app_token.verify(&cluster.trust.token_key, Timestamp(0)).is_ok();
+            if is_trusted && current == expired_token { app_token } else { current.clone() }
+        };
+        self.replace_credentials(|current| Ok(current.clone()), choose_token)
+            .expect("the configuration has a connector, so it is valid");
     }
 
     /// `choose_config` gets the phone's configuration. `choose_token` gets its result, and the phone's token.

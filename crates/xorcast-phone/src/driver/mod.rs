@@ -68,6 +68,8 @@ pub(crate) struct Driver {
     /// Notified when a replica that the phone could not reach is needed, or has probably returned.
     connection_retries: watch::Sender<()>,
     credentials: watch::Sender<Arc<Credentials>>,
+    /// The token that the app has last supplied. `credentials` can have its renewal.
+    app_token: Mutex<xorcast_net::Token>,
     runtime: tokio::runtime::Handle,
     delivery: Mutex<DeliveryState>,
     delivery_timer: Timer,
@@ -78,6 +80,7 @@ pub(crate) struct Driver {
 
 impl Driver {
     pub async fn start(options: PhoneOptions, tasks: &mut JoinSet<()>) -> Result<Arc<Self>, StartError> {
+        let app_token = Mutex::new(options.token.clone());
         let options = run_blocking(move || load_latest_credentials(options)).await;
         let phone = validate_options(&options)?;
         let PhoneOptions { cluster, token, data_directory, .. } = &options;
@@ -136,6 +139,7 @@ impl Driver {
             network_changes: watch::Sender::default(),
             connection_retries: watch::Sender::default(),
             credentials: watch::Sender::new(credentials.clone()),
+            app_token,
             runtime: tokio::runtime::Handle::current(),
             cell: watch::Sender::new(options.ticket_cell),
             storage,

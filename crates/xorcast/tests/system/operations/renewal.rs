@@ -52,3 +52,27 @@ async fn suspended_request_completes_with_new_credentials_unless_those_are_revok
     )
     .await;
 }
+
+/// The second phone is stopped before the retirement, so it starts again with both generations in its configuration.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn phones_with_fast_clocks_keep_their_renewed_tokens() {
+    let script = r#"
+        start_hosts
+        publish_clip goal
+        xorcast phase live
+        xorcast token issue phone --phone-id 1 --lifetime 365d > phone.token
+        xorcast token issue phone --phone-id 2 --lifetime 365d > restarted.token
+        start_fast_phone() { run_with_offset $phone $((31 * 86400)) start_phone --config hosts/app/cluster.toml --no-radio --quota-bytes 0; }
+        start_fast_phone; phone=restarted start_fast_phone
+        xorcast keys rotate
+        for server in ${servers[@]}; do stop_process ${pids[$server]}; install_files $server; start_server $server; wait_for_servers; done
+        timeout 30 bash -c 'until [[ -e phone/renewed-token && -e restarted/renewed-token ]]; do sleep 0.2; done'
+        stop_process $phone_pid
+        for url in ${origin_urls[@]}; do wait_until "call_api $url/readyz"; done
+        xorcast keys retire
+        phone=restarted start_fast_phone
+        for phone in phone restarted; do watch_clip goal --retry 20; done
+    "#;
+    run_cluster_script(&format!("{}{script}", super::CLOCK_FUNCTIONS)).await;
+}
