@@ -1,6 +1,6 @@
 # `keys retire` missed a radio that only phones can reach
 
-State: fixed
+State: open
 
 An independent model tester (operator) let the radio's port admit only phones, installed new keys everywhere else, and retired the previous ones in a
 match. The command succeeded, and all 16 phones lost their radio. Without tolerances, accepted requests took up to 27.4 s. 0.3.0 has the bug too.
@@ -20,8 +20,9 @@ kept the radio of `init`; and to let the radio exit, which leaves the phones wit
 ## Cost
 
 `keys retire` takes 1.5 s longer if radios are configured. An unreachable radio is still missed if its polls have another source address, as behind NAT,
-or if they do not reach the replica that handles the command. No test shows that remainder.
+or if they do not reach the replica that handles the command.
 
 ## Test
 
-`keys_are_not_retired_while_an_unreachable_radio_has_the_previous_ones` in `xorcast/tests/system/operations/trust_changes.rs`.
+`keys_are_not_retired_while_an_unreachable_radio_has_the_previous_ones` in `xorcast/tests/system/operations/trust_changes.rs`
+shows the fixed case. `keys_are_not_retired_while_an_unreachable_radio_reports_from_another_address` is expected to fail; its fix needs a credential for radios.

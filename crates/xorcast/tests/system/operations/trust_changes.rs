@@ -196,15 +196,12 @@ async fn files_with_crlf_and_a_byte_order_mark_are_read_like_the_originals() {
 
 /// In the radio's own file it has another address, so nothing answers at the one that the others know.
 #[cfg(target_os = "linux")]
-#[tokio::test]
-async fn keys_are_not_retired_while_an_unreachable_radio_has_the_previous_ones() {
-    run_cluster_script(
-        r#"
+const UNREACHABLE_RADIO_SCRIPT: &str = r#"
         servers=(coordinator-{0,1,2} origin-{0,1})
         start_hosts
         install_files radio-0
         xorcast keys rotate
-        sed '/^address/s/127.0.0.1/127.0.0.2/' cluster.toml > hosts/radio-0/cluster.toml
+        sed '/^address/s/127.0.0.[14]/127.0.0.2/' cluster.toml > hosts/radio-0/cluster.toml
         start_server radio-0
         for server in ${servers[@]}; do stop_process ${pids[$server]}; install_files $server; start_server $server; done
         for url in ${replica_urls[@]} ${origin_urls[@]}; do wait_until "call_api $url/readyz"; done
@@ -216,7 +213,19 @@ async fn keys_are_not_retired_while_an_unreachable_radio_has_the_previous_ones()
             call_api --interface 127.0.0.3 "${replica_urls[@]/%//v1/revocations?radio_index=0&certificate=}" || true
         done > /dev/null 2>&1 &
         xorcast keys retire | grep 'no longer accepted'
-        "#,
-    )
-    .await;
+"#;
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn keys_are_not_retired_while_an_unreachable_radio_has_the_previous_ones() {
+    run_cluster_script(UNREACHABLE_RADIO_SCRIPT).await;
+}
+
+/// journal/bug-retirement-misses-unreachable-radio.md
+#[cfg(target_os = "linux")]
+#[tokio::test]
+#[should_panic(expected = "The previous keys, and the tokens that they signed, are no longer accepted")]
+async fn keys_are_not_retired_while_an_unreachable_radio_reports_from_another_address() {
+    let script = format!("sed -i '/^address/s/127.0.0.1/127.0.0.4/' cluster.toml{UNREACHABLE_RADIO_SCRIPT}");
+    run_cluster_script(&script).await;
 }
