@@ -217,6 +217,14 @@ impl Ownership {
         }
     }
 
+    /// Records a message that phones send only to their planner. If a peer plans instead, and has fewer phones than
+    /// `phone_count`, `phone` may not reach it. The message then counts as the report that its planner never gets.
+    pub(super) fn record_planner_message(&mut self, now: Timestamp, phone: PhoneId, phone_count: usize) {
+        if self.view.peer_planner.is_some_and(|planner| (planner.phone_count as usize) < phone_count) {
+            self.record_unresponsive(now, phone, None);
+        }
+    }
+
     /// Makes the next claim exceed an `epoch` that a phone reports. Returns false if no replica can have used it.
     fn observe_epoch(&mut self, now: Timestamp, epoch: Epoch) -> bool {
         let is_plausible = epoch.counter <= self.highest_counter || epoch.is_plausible_at(now);
@@ -281,7 +289,8 @@ impl Ownership {
         {
             return false;
         }
-        let has_known_planner = self.own_epoch.is_some() || self.view.peer_planner.is_some();
+        let has_known_planner =
+            self.own_epoch.is_some() || self.view.peer_planner.is_some_and(|planner| planner.phone_count > 0);
         if !has_known_planner || intervals.clone().count() >= REPORTER_QUORUM {
             return true;
         }

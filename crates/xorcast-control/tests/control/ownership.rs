@@ -515,3 +515,52 @@ fn packet_loss_that_stalls_the_proposals_replaces_no_planner() {
         assert_eq!((cluster.list_planners(0), cluster.count_takeovers(0)), (vec![0], 1), "{lossy_link:?}");
     }
 }
+
+/// Restarts replica 1, the planner of cell 0, whose phones do not connect to replica 2. Replica 0 claims the cell
+/// meanwhile, but only the last `reached_count` phones hear of that.
+fn restart_only_reachable_planner(reached_count: usize) -> Cluster {
+    let mut cluster = Cluster::start();
+    for replica in [2, 0] {
+        for phone in 0..PHONES_PER_CELL {
+            let session = cluster.nodes[replica].sessions.remove(&phone).unwrap();
+            cluster.close_session(session, replica);
+        }
+    }
+    report_unresponsive(&mut cluster, 3, 1000);
+    cluster.advance_ms(5000);
+    assert_eq!(cluster.list_planners(0), [1]);
+    cluster.nodes[1] = cluster.create_node(1);
+    (PHONES_PER_CELL - reached_count..PHONES_PER_CELL).for_each(|phone| _ = cluster.connect_phone(phone, 0));
+    cluster.advance_ms(2000);
+    cluster.connect_all_phones(1);
+    cluster.advance_ms(100);
+    assert_eq!(cluster.list_planners(0), [0]);
+    cluster
+}
+
+/// See journal/bug-restarted-planner-never-retakes-cell.md.
+#[test]
+fn request_to_a_restarted_planner_takes_the_cell_from_a_planner_without_phones() {
+    let mut cluster = restart_only_reachable_planner(0);
+    cluster.send_request(0, 1, "clip-20");
+    cluster.advance_ms(500);
+    assert_eq!(cluster.list_planners(0), [1]);
+    let takeover_count = cluster.count_takeovers(0);
+    cluster.advance_ms(30_000);
+    assert_eq!(cluster.count_takeovers(0), takeover_count);
+}
+
+#[test]
+fn requests_to_a_restarted_planner_replace_only_a_planner_that_lacks_phones() {
+    for (reached_count, expected_planner) in [(2, 1), (PHONES_PER_CELL, 0)] {
+        let mut cluster = restart_only_reachable_planner(reached_count);
+        for phone in 0..3 {
+            cluster.phones[phone].epoch = Some(Epoch { counter: 1, replica: ReplicaIndex(1) });
+        }
+        for serial in 1..10 {
+            (0..3).for_each(|phone| cluster.send_request(phone, serial, "clip-20"));
+            cluster.advance_ms(200);
+        }
+        assert_eq!(cluster.list_planners(0), [expected_planner], "{reached_count} phones reach replica 0");
+    }
+}
