@@ -1,5 +1,7 @@
 //! Decides when the cluster can commit a change of its configuration. `rollout` then decides when each server applies it.
 
+use xorcast_proto::CellId;
+
 use crate::{ClusterConfig, ClusterSurvey, Dependency, RadioConfig, ServerId};
 
 /// What a change requires before its commit.
@@ -18,6 +20,22 @@ pub enum ChangeCondition {
 }
 
 impl ClusterSurvey {
+    /// Returns another replica of a cell in which no other has at least half as many phones as `server`.
+    /// Only a move depends on this, because a restarted replica gets its phones back.
+    fn find_unreached_replica(&self, server: ServerId, config: &ClusterConfig) -> Option<ServerId> {
+        self.get_report(server)?.cell_phone_counts.iter().enumerate().find_map(|(cell_index, &phone_count)| {
+            let others: Vec<_> = (config.list_phone_replicas(CellId(cell_index as u32)))
+                .map(|replica| ServerId { index: replica.0.into(), ..server })
+                .filter(|&other| other != server)
+                .collect();
+            let lacks_phones = |&other: &ServerId| {
+                let other_count = self.get_report(other).and_then(|report| report.cell_phone_counts.get(cell_index));
+                other_count.is_some_and(|other_count| 2 * other_count < phone_count)
+            };
+            others.first().copied().filter(|_| others.iter().all(lacks_phones))
+        })
+    }
+
     /// The survey must be that of `current`, and `next` must have passed [`ClusterConfig::validate_successor`].
     pub fn find_change_condition(
         &self,
@@ -35,7 +53,11 @@ impl ClusterSurvey {
         if exiting_servers.len() > 1 {
             return ChangeCondition::Refusal("cannot move several running servers at once; move one at a time".into());
         } else if let [server] = exiting_servers[..] {
-            match self.find_missing_replacement(server) {
+            let move_dependency = (self.find_missing_replacement(server))
+                // A server that lags by two moves could lack the addresses of a majority.
+                .or_else(|| self.find_outdated_server(current).map(Dependency::Restart))
+                .or_else(|| self.find_unreached_replica(server, current).map(Dependency::PhoneContact));
+            match move_dependency {
                 Some(Dependency::NoOpenRequest) => {
                     unsafe_changes.push(format!("move {server}, which no other replaces,"))
                 }
@@ -49,8 +71,7 @@ impl ClusterSurvey {
                         "cannot move {server} while {missing} is down; start or move {missing} first"
                     ));
                 }
-                // A server that lags by two moves could lack the addresses of a majority.
-                other => dependency = other.or_else(|| self.find_outdated_server(current).map(Dependency::Restart)),
+                other => dependency = other,
             }
         } else if is_live && current.describe_differences(next, "").is_some() {
             for server in running_servers {
@@ -273,6 +294,30 @@ mod tests {
         MOVE_REPLICA(&mut next);
         let condition = survey.find_change_condition(&current, &next, true);
         assert!(matches!(&condition, ChangeCondition::Refusal(text) if text.contains("replica 4")), "{condition:?}");
+    }
+
+    /// journal/bug-move-stops-only-reachable-replica.md
+    #[test]
+    fn replica_that_most_phones_of_a_cell_do_not_reach_is_no_replacement_for_a_move() {
+        let wait = ChangeCondition::Wait(Dependency::PhoneContact(REPLICAS[0]));
+        let cases = [
+            (Some(2), [0, 8, 0], true, wait.clone()),
+            (Some(2), [0, 8, 0], false, ChangeCondition::NoOpenRequest),
+            (Some(2), [7, 8, 0], true, ChangeCondition::None),
+            (None, [3, 8, 3], true, wait),
+            (None, [0, 8, 8], true, ChangeCondition::None),
+            (None, [0, 0, 0], true, ChangeCondition::None),
+        ];
+        for (replicas_per_phone, phone_counts, is_live, expected) in cases {
+            let (config, mut survey) = create_survey("NN NNN");
+            let current = ClusterConfig { replicas_per_phone, ..config };
+            for (sample, phone_count) in survey.replicas.0.iter_mut().zip(phone_counts) {
+                sample.as_mut().unwrap().report.cell_phone_counts = vec![phone_count];
+            }
+            let mut next = current.clone();
+            next.coordinators[1].phone_address = next.radios[0].address.clone();
+            assert_eq!(survey.find_change_condition(&current, &next, is_live), expected, "{phone_counts:?}");
+        }
     }
 
     /// Origin 1 records a failover at 100 s. The parameters are origin 0's times.

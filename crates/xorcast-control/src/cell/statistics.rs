@@ -9,6 +9,8 @@ use super::radio_monitor::RadioState;
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct CellStatistics {
     pub cell: CellId,
+    /// The cell's phones that are connected to this replica.
+    pub connected_phone_count: usize,
     /// Present while this replica plans the cell.
     pub planner: Option<(Epoch, PlannerStatistics)>,
     pub radio: RadioState,

@@ -39,7 +39,8 @@ const MAX_PAGE_HASH_COUNT: usize = 1 << 16;
 const MANIFEST_OVERHEAD_HASH_COUNT: usize = 8;
 
 pub async fn get_node_report(State(context): ContextState) -> Json<NodeReport> {
-    Json(context.build_node_report())
+    let cell_phone_counts = context.cells.iter().map(|cell| cell.statistics.lock().connected_phone_count).collect();
+    Json(NodeReport { cell_phone_counts, ..context.build_node_report() })
 }
 
 pub async fn get_config(State(context): ContextState) -> Result<String, HttpError> {
