@@ -8,6 +8,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -53,6 +54,7 @@ pub(crate) struct SettingsFile {
     file: Mutex<Arc<File>>,
     /// Orders the writes.
     write_lock: Mutex<()>,
+    has_save_failed: AtomicBool,
 }
 
 fn open_locked_file(path: &Path) -> io::Result<Arc<File>> {
@@ -67,7 +69,12 @@ fn open_locked_file(path: &Path) -> io::Result<Arc<File>> {
 impl SettingsFile {
     pub fn open(directory: &Path) -> io::Result<(Self, Settings)> {
         let path = directory.join(SETTINGS_FILE);
-        let settings_file = Self { file: Mutex::new(open_locked_file(&path)?), write_lock: Mutex::default(), path };
+        let settings_file = Self {
+            file: Mutex::new(open_locked_file(&path)?),
+            write_lock: Mutex::default(),
+            has_save_failed: AtomicBool::new(false),
+            path,
+        };
         let settings = FORMAT.load_record(&settings_file.path)?.unwrap_or_default();
         Ok((settings_file, settings))
     }
@@ -84,7 +91,16 @@ impl SettingsFile {
 
     /// Writes and syncs the result of `get_settings`. Of concurrent calls, the last to write has the latest settings.
     pub fn save(&self, get_settings: impl FnOnce() -> Settings) -> io::Result<()> {
-        self.write_record(get_settings)?;
+        let result = self.write_record(get_settings).and_then(|()| self.sync_file());
+        result.inspect_err(|_| self.has_save_failed.store(true, Ordering::Relaxed))
+    }
+
+    /// Returns whether a [`Self::save`] has failed since the previous call.
+    pub fn take_save_failure(&self) -> bool {
+        self.has_save_failed.swap(false, Ordering::Relaxed)
+    }
+
+    fn sync_file(&self) -> io::Result<()> {
         let file = self.file.lock().clone();
         file.sync_data()?;
         if is_file_deleted(&file, &self.path) { Err(build_deletion_error(&self.path)) } else { Ok(()) }

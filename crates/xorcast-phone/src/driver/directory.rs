@@ -43,6 +43,7 @@ impl Driver {
         }
     }
 
+    /// Also repeats a failed save of the settings.
     pub(super) async fn run_directory_monitor(self: Arc<Self>) {
         loop {
             _ = tokio::time::timeout(POLL_INTERVAL, self.storage.deletion_found.notified()).await;
@@ -50,6 +51,10 @@ impl Driver {
             let is_cache_deleted = run_blocking(move || {
                 if let Err(error) = driver.restore_directory() {
                     tracing::warn!(%error, "cannot create the data directory again");
+                } else if driver.storage.settings_file.take_save_failure()
+                    && let Err(error) = driver.save_settings()
+                {
+                    tracing::warn!(%error, "cannot store the settings");
                 }
                 driver.storage.cache.is_deleted()
             })
