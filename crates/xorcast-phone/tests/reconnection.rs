@@ -8,7 +8,8 @@ use xorcast_coding::Listing;
 use xorcast_net::{Acceptor, ClusterSetup, MessageReader, Scope, Topology};
 use xorcast_phone::{CellId, Phone, PhoneOptions};
 use xorcast_proto::{
-    CatalogMessage, CoordinatorMessage, ListingSummary, PhoneId, PhoneMessage, ReplicaIndex, VenueParameters,
+    CatalogMessage, ContentId, CoordinatorMessage, Epoch, Grant, GrantSerial, ListingSummary, OriginResponse, PhoneId,
+    PhoneMessage, Priority, ReplicaIndex, VenueParameters,
 };
 use xorcast_radio::{BusServer, BusServerOptions};
 
@@ -26,6 +27,12 @@ async fn start_phone(directory: &std::path::Path) -> (Phone, ClusterSetup, [TcpL
     let config = xorcast_net::ClusterConfig { emulate_control_rtt: false, ..config };
     let options = PhoneOptions::new(config, token, directory.to_owned(), CellId(0), 1 << 20);
     (Phone::start(options).await.unwrap(), setup, listeners)
+}
+
+fn start_radio(setup: &ClusterSetup) {
+    let [frame_log, sender_log, traffic_log] = [None, None, None];
+    let options = BusServerOptions { index: 0, seed: 0, loss_burst_frames: 1.0, frame_log, sender_log, traffic_log };
+    tokio::spawn(BusServer::bind(setup.config.clone(), &setup.radio, options).unwrap().serve(std::future::pending()));
 }
 
 /// Fails each of the phone's attempts, and expects `trigger` to cause the next one.
@@ -92,9 +99,7 @@ async fn idle_phone_with_a_radio_link_tests_its_connection_before_the_match() {
     const STATUS_TIMEOUT: Duration = Duration::from_secs(25);
     let directory = tempfile::tempdir().unwrap();
     let (phone, setup, [listener, _]) = start_phone(directory.path()).await;
-    let [frame_log, sender_log, traffic_log] = [None, None, None];
-    let options = BusServerOptions { index: 0, seed: 0, loss_burst_frames: 1.0, frame_log, sender_log, traffic_log };
-    tokio::spawn(BusServer::bind(setup.config.clone(), &setup.radio, options).unwrap().serve(std::future::pending()));
+    start_radio(&setup);
     let mut status = phone.watch_status();
     timeout(STATUS_TIMEOUT, status.wait_for(|status| status.radio_cell.is_some())).await.unwrap().unwrap();
     let acceptor = Acceptor::new(&setup.config, &setup.coordinator.tls).unwrap();
@@ -110,4 +115,43 @@ async fn idle_phone_with_a_radio_link_tests_its_connection_before_the_match() {
         let receive_status = async { while !matches!(reader.receive().await.unwrap(), PhoneMessage::Status(_)) {} };
         timeout(STATUS_TIMEOUT, receive_status).await.expect("the idle phone has sent no status");
     }
+}
+
+/// journal/bug-offline-phones-take-origin.md
+#[tokio::test]
+async fn first_response_of_an_origin_ends_the_backoff() {
+    let directory = tempfile::tempdir().unwrap();
+    let (phone, setup, [listener, planner_listener]) = start_phone(directory.path()).await;
+    let origin_listener = setup.config.origins[0].fetch_address.listen().unwrap();
+    let acceptor = Acceptor::new(&setup.config, &setup.coordinator.tls).unwrap();
+    let (stream, _) = planner_listener.accept().await.unwrap();
+    let (_, _reader, mut planner) = acceptor.accept(stream, 1 << 20, Ok).await.unwrap();
+    // A sharer fetches under a grant without a request.
+    start_radio(&setup);
+    phone.set_consent(true).await.unwrap();
+    timeout(TIMEOUT, phone.watch_status().wait_for(|status| status.is_sharing)).await.unwrap().unwrap();
+    let (epoch, sent_at) = (Epoch { counter: 1, replica: ReplicaIndex(1) }, xorcast_net::get_timestamp());
+    planner.send(&CoordinatorMessage::Announce { cell: CellId(0), epoch, sent_at }).await.unwrap();
+    let grant = xorcast_coding::SigningKey::generate().sign(Grant {
+        phone: PhoneId(1),
+        serial: GrantSerial(1),
+        content: ContentId(0),
+        encoding_hash: Default::default(),
+        piece_count: 1,
+        priority: Priority::Rescue,
+        deadline: sent_at,
+    });
+    let fetch = CoordinatorMessage::Fetch { grant: Box::new(grant), pieces: vec![0] };
+    let acceptor = Acceptor::new(&setup.config, &setup.origin.tls).unwrap();
+    let answer_fetch = async || {
+        planner.send(&fetch).await.unwrap();
+        let (stream, _) = origin_listener.accept().await.unwrap();
+        let (_, mut reader, mut writer) = acceptor.accept(stream, 1 << 20, Ok).await.unwrap();
+        let _: xorcast_proto::OriginRequest = reader.receive().await.unwrap();
+        writer.send(&OriginResponse::Keepalive).await.unwrap();
+        // The phone closes the connection at this invalid response, so no reset can overtake the keepalive.
+        writer.send(&u32::MAX).await.unwrap();
+        while reader.receive::<xorcast_proto::OriginRequest>().await.is_ok() {}
+    };
+    check_attempts(&listener, answer_fetch).await;
 }

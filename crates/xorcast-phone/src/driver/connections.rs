@@ -1,5 +1,6 @@
 //! Connections to the coordinator replicas and to the origins.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -269,6 +270,7 @@ impl super::Driver {
     ) {
         let (mut network_changes, mut updates) = (self.network_changes.subscribe(), self.credentials.subscribe());
         updates.mark_changed();
+        let mut connected_origins = BTreeSet::new();
         loop {
             tokio::select! {
                 biased;
@@ -280,9 +282,14 @@ impl super::Driver {
                 Some((origin_index, request)) = requests.recv() => client.send_request(origin_index, request),
                 event = client.receive_event() => self.update_delivery(|delivery, now, outputs| match event {
                     FetchEvent::Response { origin_index, response } => {
+                        // The network can have returned, and only a planner can reschedule the overdue requests.
+                        if connected_origins.insert(origin_index) {
+                            self.connection_retries.send_replace(());
+                        }
                         delivery.handle_origin_response(now, origin_index, response, outputs);
                     }
                     FetchEvent::Disconnected { origin_index } => {
+                        connected_origins.remove(&origin_index);
                         delivery.handle_origin_disconnected(now, origin_index, outputs);
                     }
                 }),
