@@ -11,7 +11,7 @@ in several cells. The origin then had work that no admission had booked. Neither
 
 **Fix.** `ClipOffer::is_evicted` tells admission instead, and the phone keeps all pieces. The byte limit is gone. It protected the phone's own requests from a full disk,
 and those now [delete what is in their way](bug-watched-clips-exhaust-disk-reserve.md). A `Status` still lists at most 64 evicted clips, so a phone that
-evicts more files within one deadline deletes the smallest early.
+evicts more files within one deadline [deletes the smallest early](bug-many-evictions-delete-early.md).
 
 **Cost.** One byte per offer, in protocol version 4. For one deadline, a sharer's evicted clips take as much space as the clips that it has completed in that time.
 

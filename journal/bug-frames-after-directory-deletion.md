@@ -7,7 +7,7 @@ An independent model tester (clients) deleted the directory of a running sharer,
 **Cause.** Only a poll, every 10 s, withdrew the consent.
 
 **Fix.** Each lease renewal and each transmission also starts that check. An idle sharer now sends no frame. The check runs beside the transmission, so that slow storage
-delays no order, and a sharer that already has a lease can still start the order that reveals the deletion.
+delays no order, and a sharer that already has a lease can [still start the order that reveals the deletion](bug-first-order-after-directory-deletion.md).
 
 **Cost.** Two `stat` calls on another thread per order or renewal.
 

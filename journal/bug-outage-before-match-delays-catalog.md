@@ -6,7 +6,7 @@ An independent model tester (clients) cut an idle phone from the servers for 16 
 
 **Cause.** The [probes that reveal closed connections](bug-idle-phones-stay-disconnected.md) ran only during a match, and the notice of its start was the lost message.
 
-**Fix.** A phone that has a radio link probes in every phase. One without a radio link that misses the start still waits for its keepalive, or its next request.
+**Fix.** A phone that has a radio link probes in every phase. One without a radio link that misses the start [still waits for its keepalive](bug-idle-phone-without-radio-misses-catalog.md), or its next request.
 Probing always was rejected, because every phone would wake its modem every 10 s all night.
 
 **Cost.** One `Status` every 10 s from each phone with a radio link, also outside a match.

@@ -12,7 +12,7 @@ A wrong estimate, as after the planner's clock has stopped, corrects itself: an 
 On real processes, the resumed sharers send no frame instead of 146, and serve the next request after `peering on`.
 
 **Rejected.** Counting the phone's own lease from its last answer: it also answers the lease requests that have waited, and can read them before the orders.
-An expiry of 1 s: slow storage and starved planners delay useful orders by more. An order can therefore still be executed up to 5 s after it was sent.
+An expiry of 1 s: slow storage and starved planners delay useful orders by more. An order can therefore [still be executed up to 5 s after it was sent](bug-short-suspension-outlasts-peering.md).
 
 **Cost.** 8 bytes per order, in protocol version 4.
 

@@ -14,7 +14,10 @@ An independent model tester (phone storage) found that a request also waits for 
 - 39f4981 counted the unverified pieces as missing after 2 s, and had the request admitted again. The first request then took 17.7 to 17.9 s, and the second still 30.7 s.
   But [healthy phones were late, and intact caches were refused](bug-slow-cache-hits-take-unbooked-capacity.md).
 
-**Left to try.** Fetching the unread pieces with spare capacity only, and decoding without them.
+**Left to try.** Fetching the unread pieces with spare capacity only, and decoding without them. It has not been attempted, and the code needs three changes for it:
+- Loading and decoding share one job queue, so a stalled read also blocks the decoding of received pieces.
+- The symbol store counts the cached pieces as present from its creation, and takes no replacement for them.
+- A `Progress` has one deficit per segment, which the planner serves as booked work. Unread pieces need a count of their own.
 
 **Tests.** `slow_and_damaged_cache_is_not_accepted_as_a_hit` and `received_pieces_replace_a_cache_that_is_too_slow` in xorcast-phone-core are expected to fail.
 [Two further cases](bug-slow-cache-check-without-readmission.md) have their own.

@@ -15,6 +15,7 @@ On real processes with 31 MB of tmpfs, 30 of 30 consecutive reads succeed, and 3
 
 **Rejected.** Repeating `create_buffer` after a failure: files are reserved in the background, so it succeeds with half of the space, and the remainder would go to the heap.
 Evicting pins: later reads of a pinned URL must not be refused. An app that never releases its pins can therefore still fill the disk, for 30 minutes.
+That breaks no promise: the manual of 0.3.0 promises the pins, and `Storage` before the acceptance on a full disk. No accepted request is lost, and the app can release its pins.
 
 **Cost.** A phone with a nearly full disk offers fewer clips, also if the request fails nevertheless. A copy that it encoded while it had space is deleted without the
 [extra deadline](bug-viewing-evicts-requested-copies.md), like that of a sharer that leaves.

@@ -155,3 +155,21 @@ async fn first_response_of_an_origin_ends_the_backoff() {
     };
     check_attempts(&listener, answer_fetch).await;
 }
+
+/// journal/bug-idle-phone-without-radio-misses-catalog.md
+#[tokio::test]
+#[should_panic(expected = "known bug: the idle phone has sent no status")]
+async fn idle_phone_without_a_radio_link_tests_its_connection_before_the_match() {
+    let directory = tempfile::tempdir().unwrap();
+    let (_phone, setup, [listener, _]) = start_phone(directory.path()).await;
+    let acceptor = Acceptor::new(&setup.config, &setup.coordinator.tls).unwrap();
+    let (_, mut reader, mut writer) = acceptor.accept(listener.accept().await.unwrap().0, 1 << 20, Ok).await.unwrap();
+    let summary = ListingSummary { digest: Listing::default().compute_digest(), ..Default::default() };
+    writer.send(&CoordinatorMessage::Catalog(Box::new(CatalogMessage::Summary(summary)))).await.unwrap();
+    let mut receive_status = async || while !matches!(reader.receive().await.unwrap(), PhoneMessage::Status(_)) {};
+    // The first status follows the handshake, and one probe can precede the summary.
+    for _ in 0..3 {
+        let result = timeout(Duration::from_secs(12), receive_status()).await;
+        result.expect("known bug: the idle phone has sent no status");
+    }
+}

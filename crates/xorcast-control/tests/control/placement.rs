@@ -311,3 +311,23 @@ fn takedown_reaches_the_phones_once_while_other_requests_defer_the_allocation() 
     assert_eq!(actual.retired_contents, [content..ContentId(content.0 + 1)]);
     assert!(!cluster.state.is_allocation_current(), "the top-up must still follow");
 }
+
+/// journal/bug-takedown-not-purged-under-load.md
+#[test]
+#[should_panic(expected = "known bug: requests for another clip delay the deletion")]
+fn takedown_reaches_the_phones_within_one_deadline_despite_other_requests() {
+    let mut cluster = Cluster::start();
+    cluster.state.apply(&Command::SetPhase(Phase::Live));
+    let revision = cluster.state.get_allocation_revision() + 1;
+    for serial in 1..=cluster.parameters.get_deadline().as_secs() + 1 {
+        cluster.send_request(0, serial, "clip-21");
+        cluster.advance_ms(500);
+        match serial {
+            1 => _ = cluster.state.apply(&Command::TakeDown { clip_ids: vec!["clip-20".into()] }),
+            _ => cluster.send_to_planner(0, PhoneMessage::Close { serial: RequestSerial(serial - 1) }),
+        }
+        cluster.advance_ms(500);
+    }
+    let is_notified = cluster.phones[0].inbox.contains(&CoordinatorMessage::AllocationChanged { revision });
+    assert!(is_notified, "known bug: requests for another clip delay the deletion");
+}

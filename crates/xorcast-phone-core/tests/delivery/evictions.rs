@@ -142,3 +142,11 @@ fn copy_has_no_recovery_pieces_without_space_for_the_next_download() {
         assert_eq!(list_offered_counts(&fixture, &clip), [expected_piece_count]);
     }
 }
+
+/// journal/bug-many-evictions-delete-early.md
+#[test]
+#[should_panic(expected = "known bug: a clip was deleted within one deadline of its eviction")]
+fn evicted_clip_outlasts_many_completions_of_small_files() {
+    let (mut fixture, clip) = create_sharer(MAX_OFFERS_PER_STATUS as u32 + 1, 3);
+    assert!(can_send_clip(&mut fixture, &clip), "known bug: a clip was deleted within one deadline of its eviction");
+}

@@ -240,3 +240,15 @@ fn orders_are_executed_after_the_clock_of_the_planner_has_stopped_or_been_set_ba
     fixture.announce_epoch(CELL, NEXT_EPOCH);
     assert!(is_order_executed(&mut fixture, &clip, NEXT_EPOCH, 1));
 }
+
+/// journal/bug-short-suspension-outlasts-peering.md
+#[test]
+#[should_panic(expected = "known bug: an order from before the suspension was executed")]
+fn order_that_has_waited_during_a_short_suspension_is_declined() {
+    let (mut fixture, clip) = create_sender();
+    request_lease(&mut fixture, 1);
+    // Peering ends during this suspension, and so does the last accepted request.
+    fixture.advance_time(timing::LEASE_DURATION * 4 / 5);
+    let is_executed = is_order_executed(&mut fixture, &clip, EPOCH, 1);
+    assert!(!is_executed, "known bug: an order from before the suspension was executed");
+}

@@ -361,6 +361,28 @@ mod tests {
         assert!(withdrawal.is_ok(), "the phone shares until the next poll");
     }
 
+    /// journal/bug-first-order-after-directory-deletion.md
+    #[tokio::test]
+    #[should_panic(expected = "known bug: a frame has left after the deletion")]
+    async fn first_order_after_a_deletion_of_the_data_directory_sends_no_frame() {
+        let (directory, phone, mut receiver) = start_sharer_with_budget().await;
+        phone.set_sharing_limits(SharingLimits::default()).await.unwrap();
+        std::fs::remove_file(directory.path().join("settings")).unwrap();
+        // The check of the directory is slower than the radio.
+        let [(start_sender, stall_start), (end_sender, stall_end)] = [(); 2].map(|()| std::sync::mpsc::channel());
+        let driver = phone.driver.clone();
+        std::thread::spawn(move || {
+            let _guard = driver.directory_lock.lock();
+            start_sender.send(()).unwrap();
+            _ = stall_end.recv();
+        });
+        stall_start.recv().unwrap();
+        transmit_stripe(&phone, 1);
+        let reception = tokio::time::timeout(TIMEOUT / 2, receive_stripe(&mut receiver)).await;
+        drop(end_sender);
+        assert!(reception.is_err(), "known bug: a frame has left after the deletion");
+    }
+
     #[test]
     fn changes_of_the_settings_during_a_stall_take_one_thread() {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().max_blocking_threads(2).build();
