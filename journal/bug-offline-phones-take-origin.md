@@ -9,7 +9,7 @@ of the other cell were late in three runs, which took up to 23.4 s. 0.3.0 does t
 which the origin serves first, and no planner could reschedule them.
 
 **Fix.** The first response on each connection to an origin ends the backoff to unreachable replicas. In three runs of the tester's script, no request is late.
-The longest takes 16.8 s, as with phones that were suspended instead.
+The longest takes 16.8 s, as with phones that were suspended instead. So it does in three runs whose outage sends no ICMP errors.
 
 **Limit.** Phones that reach an origin but still no replica fetch as before, because that is their fallback.
 
