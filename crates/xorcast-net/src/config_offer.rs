@@ -16,7 +16,11 @@ impl ClusterConfig {
 
     /// Returns what a phone with this configuration runs after a replica has offered `text`.
     pub fn apply_offer(&self, text: &str) -> Result<Self, ConfigError> {
-        let offered = Self::parse(text)?;
+        let mut offered = Self::parse(text)?;
+        // A merge can still recover a quota that a restore has lost, but not the pieces that the phone would evict.
+        if offered.get_settings_revision() <= self.get_settings_revision() {
+            offered.venue.typical_quota_bytes = offered.venue.typical_quota_bytes.max(self.venue.typical_quota_bytes);
+        }
         let lost_revision_end = text.lines().next().and_then(|line| line.strip_prefix(LOSS_PREFIX)?.parse().ok());
         let is_lost = (offered.revision + 1..lost_revision_end.unwrap_or(0)).contains(&self.revision);
         let is_recovered = offered.revision == self.revision && self.settings_revision.is_some();
@@ -67,5 +71,23 @@ mod tests {
         let reloaded = ClusterConfig::parse(&actual.to_toml()).unwrap();
         assert_eq!(reloaded.apply_offer(&offer).unwrap(), actual);
         assert_eq!(reloaded.apply_offer(&lost.format_offer(None)).unwrap(), lost);
+    }
+
+    /// journal/bug-restore-shrinks-phone-quota.md
+    #[test]
+    fn only_later_settings_lower_the_quota_of_a_phone() {
+        let (restored, mut lost) = generate_revisions();
+        lost.venue.typical_quota_bytes *= 3;
+        let offers = [
+            (restored.format_offer(Some(100)), &lost),
+            (restored.with_revision(100).format_offer(None), &lost),
+            (restored.with_revision(100).format_offer(None), &lost),
+            (ClusterConfig { revision: 101, ..restored.clone() }.format_offer(None), &restored),
+        ];
+        let mut actual = lost.clone();
+        for (index, (offer, expected)) in offers.iter().enumerate() {
+            actual = ClusterConfig::parse(&actual.apply_offer(offer).unwrap().to_toml()).unwrap();
+            assert_eq!(actual.venue.typical_quota_bytes, expected.venue.typical_quota_bytes, "offer {index}");
+        }
     }
 }
