@@ -137,6 +137,29 @@ fn torn_index_write_keeps_the_previous_commit() {
     assert_eq!(open_cache(directory.path()).list_holdings(), []);
 }
 
+/// A limit on the file size tears the write. It applies to a whole process, so the test runs itself as a child.
+#[test]
+fn second_torn_index_write_keeps_an_intact_copy() {
+    const DIRECTORY_VARIABLE: &str = "XORCAST_TEST_CACHE_DIRECTORY";
+    if let Some(directory) = std::env::var_os(DIRECTORY_VARIABLE) {
+        let error = open_cache(directory.as_ref()).evict_pieces(&[(ContentId(1), 0)]).unwrap_err();
+        return assert_eq!(error.kind(), std::io::ErrorKind::FileTooLarge);
+    }
+    for torn_name in ["index", "index.copy"] {
+        let (directory, lengths) = (tempdir().unwrap(), Vec::from_iter((1..=200).map(|content| (content, 1))));
+        create_cache(directory.path(), &lengths);
+        fs::write(directory.path().join(torn_name), "torn").unwrap();
+        let output = std::process::Command::new("sh")
+            .args(["-c", r#"trap '' XFSZ; ulimit -f 1; exec "$0" second_torn_index_write_keeps_an_intact_copy"#])
+            .arg(std::env::current_exe().unwrap())
+            .env(DIRECTORY_VARIABLE, directory.path())
+            .output()
+            .unwrap();
+        assert!(String::from_utf8_lossy(&output.stdout).contains("1 passed"), "{output:?}");
+        assert_eq!(verify_holdings(&open_cache(directory.path())).len(), lengths.len(), "{torn_name}");
+    }
+}
+
 #[test]
 fn old_index_does_not_claim_reused_or_missing_slots() {
     let directory = tempdir().unwrap();

@@ -46,7 +46,12 @@ pub(super) fn encode_index(piece_bytes: usize, index: &Index) -> Vec<u8> {
 }
 
 pub(super) fn save_index(directory: &Path, index_bytes: &[u8]) -> io::Result<()> {
-    for name in INDEX_FILES {
+    let mut names = INDEX_FILES;
+    // After an interrupted write, the only intact copy must be overwritten last.
+    if matches!(FORMAT.load_record::<IndexRecord>(&directory.join(names[1])), Ok(None)) {
+        names.reverse();
+    }
+    for name in names {
         let mut file = open_data_file(&directory.join(name))?;
         file.write_all(index_bytes)?;
         file.set_len(index_bytes.len() as u64)?;
