@@ -57,6 +57,22 @@ pub struct FrozenLayout {
     pub hash: Hash,
 }
 
+/// A [`FrozenLayout`], and how much of its content a phone with the typical quota stores.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordedAllocation {
+    pub layout: Layout,
+    #[serde(with = "hex")]
+    pub hash: Hash,
+    #[serde(default)]
+    pub millipiece_count: u32,
+}
+
+impl From<FrozenLayout> for RecordedAllocation {
+    fn from(FrozenLayout { layout, hash }: FrozenLayout) -> Self {
+        Self { layout, hash, millipiece_count: 0 }
+    }
+}
+
 /// What an origin stores. The replicated log has its two parts in separate commands.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OriginRecord {
@@ -64,7 +80,7 @@ pub struct OriginRecord {
     pub catalog: CatalogRecord,
     /// Empty until a phone has enrolled.
     #[serde(default)]
-    pub layouts: Vec<FrozenLayout>,
+    pub layouts: Vec<RecordedAllocation>,
 }
 
 impl OriginRecord {
@@ -98,5 +114,5 @@ pub struct OriginMemory {
     pub revoked_token_ids: Vec<u64>,
     pub catalog: CatalogRecord,
     #[serde(default)]
-    pub layouts: Vec<FrozenLayout>,
+    pub layouts: Vec<RecordedAllocation>,
 }

@@ -162,10 +162,13 @@ pub enum Command {
         token_id: u64,
         caller_id: u64,
     },
-    /// Gives stored contents the layouts that an origin remembers, unless a phone is enrolled.
-    AdoptLayouts(Vec<xorcast_api::FrozenLayout>),
+    /// Only stored logs have it. Like `AdoptLayouts`, with amounts of 0.
+    AdoptLayoutsWithoutAmounts(Vec<xorcast_api::FrozenLayout>),
     /// Like `SetPhase`, but a return to `placement` ends no match if the phase has only been `closed` since.
     ChangePhase(Phase),
+    /// Gives stored contents the layouts that an origin remembers, unless a phone is enrolled.
+    /// A content that the allocation lacks also gets the remembered amount.
+    AdoptLayouts(Vec<xorcast_api::RecordedAllocation>),
 }
 
 /// A token's ID and its group's ID. Revoking either revokes the token.

@@ -191,7 +191,10 @@ impl VenueState {
             }
             Command::MergeTokens(ref tokens) => self.merge_tokens(tokens),
             Command::RecordCaller { token_id, caller_id } => self.write_revisions.record_caller(token_id, caller_id),
-            Command::AdoptLayouts(ref layouts) => self.adopt_layouts(layouts),
+            Command::AdoptLayoutsWithoutAmounts(ref layouts) => {
+                self.adopt_layouts(layouts.iter().copied().map(Into::into))
+            }
+            Command::AdoptLayouts(ref clips) => self.adopt_layouts(clips.iter().copied()),
             Command::ConfirmRestore => self.operations.is_restore_unconfirmed = false,
             Command::WhileIdle { ref command, pauses_admission } => {
                 return self.apply_while_idle(command, pauses_admission);

@@ -291,3 +291,29 @@ fn slightly_larger_quota_keeps_the_download_limit_after_a_restore_without_phones
         "known bug: a slightly larger quota lifts the download limit: {raised_share:.3} of the quota, against {unchanged_share:.3}"
     );
 }
+
+#[test]
+fn clips_that_a_backup_has_not_allocated_keep_their_pieces() {
+    let parameters = xorcast_proto::VenueParameters {
+        phones_per_cell: 10,
+        typical_quota_bytes: 18_000_000,
+        ..xorcast_proto::VenueParameters::reference(50)
+    };
+    let create_clip = |index| create_publication(&format!("clip-{index}"), index, Some(1.0));
+    let mut backup = VenueState::default();
+    apply_write(&mut backup, Command::Publish((1..=3).map(create_clip).collect()));
+    backup.apply(&backup.compute_allocation(&parameters));
+    apply_write(&mut backup, Command::Publish((4..=33).map(create_clip).collect()));
+    let mut lost_state = backup.clone();
+    lost_state.apply(&lost_state.compute_allocation(&parameters));
+    lost_state.apply(&Command::Enrol {
+        phone: xorcast_proto::PhoneId(1),
+        ticket_cell: xorcast_proto::CellId(0),
+        quota_bytes: parameters.typical_quota_bytes,
+        options: Default::default(),
+    });
+    let mut state = restore_state(&backup, 1, &[]);
+    state.apply(&Command::AdoptLayouts(lost_state.list_frozen_layouts().collect()));
+    assert_eq!(state.apply(&state.compute_allocation(&parameters)), xorcast_control::Response::Done);
+    assert_eq!(state.get_allocation().clips, lost_state.get_allocation().clips);
+}
