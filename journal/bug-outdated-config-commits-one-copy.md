@@ -11,3 +11,5 @@ Two independent model testers (clients, operator) added an origin, stopped it, a
 **Cost.** With an outdated file, the commit waits for the added origin's copy, and fails if that takes over 30 s. A repetition then succeeds.
 
 **Test.** The system test `editor_whose_file_lacks_an_origin_still_needs_two_copies` failed without the fix.
+
+**After a move.** An editor uploads to the origins in its file, so it fails with an error after `config move origin`, and commits nothing. That breaks no promise: only servers and phones follow a move. `config pull` works with an editor's token.

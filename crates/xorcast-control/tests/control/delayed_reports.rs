@@ -28,3 +28,26 @@ fn delayed_report_does_not_count_in_the_next_match() {
     report_stage(&mut cluster, 3, 2, RequestStage::Late, 900);
     assert_eq!(cluster.state.list_cell_totals(1)[0].late_count, 1);
 }
+
+/// See journal/bug-retransmitted-report-in-next-match.md.
+#[test]
+#[should_panic(expected = "known bug: a retransmitted report counts in the next match")]
+fn report_that_the_network_delays_does_not_count_in_the_next_match() {
+    let mut cluster = Cluster::start();
+    cluster.state.apply(&Command::SetPhase(Phase::Live));
+    let stage = RequestStage::Refused(RefusalReason::Unavailable);
+    let report =
+        RequestReport { serial: RequestSerial(1), clip_id: "clip-20".into(), cell: CellId(0), stage, age_ms: 0 };
+    let delayed_message = PhoneMessage::ReportRequests { sequence: 1, reports: vec![report] };
+    cluster.advance_ms(1000);
+    cluster.state.apply(&Command::ApiWrite {
+        base_revision: cluster.state.get_write_revision(),
+        conditions: Box::new(WriteConditions { proposed_at: cluster.now, ..Default::default() }),
+        command: Box::new(Command::SetPhase(Phase::Placement)),
+    });
+    cluster.advance_ms(2000);
+    cluster.send_message(0, 0, delayed_message);
+    cluster.advance_ms(1000);
+    let refused_count = cluster.state.list_cell_totals(1)[0].refused_count;
+    assert_eq!(refused_count, 0, "known bug: a retransmitted report counts in the next match");
+}

@@ -65,3 +65,29 @@ async fn closing_between_matches_ends_no_match() {
     )
     .await;
 }
+
+/// See journal/bug-readiness-lags-with-replicas-per-phone.md. Each match shows the bug unless a periodic record intervenes.
+#[tokio::test]
+#[should_panic(expected = "known bug: readiness omits a connected phone (status 1)")]
+async fn every_replica_counts_a_phone_that_connects_to_only_two() {
+    run_cluster_script(
+        r#"
+        sed -i '1i replicas_per_phone = 2' cluster.toml
+        start_cluster
+        start_phone --no-radio
+        wait_until "xorcast readiness | grep '1 of 1 phones complete'"
+        for match_count in {1..20}; do
+            xorcast phase live
+            watch_clip goal --retry 20
+            wait_until "call_api ${replica_urls[0]}/v1/matches | grep -o 'viewer_count.:1' | wc -l | grep -w $match_count"
+            stop_process $phone_pid; xorcast phase placement; xorcast readiness
+            : > phone.events
+            xorcast phone --token-file phone.token --data-directory phone --no-radio > phone.events & phone_pid=$!
+            until grep -q 'replica_count.:[12]' phone.events; do sleep 0.01; done
+            call_api ${replica_urls[2]}/v1/readiness > readiness.json
+            grep 'enrolled_phone_count.:1' readiness.json || { echo "known bug: readiness omits a connected phone (status $?)"; false; }
+        done
+        "#,
+    )
+    .await;
+}

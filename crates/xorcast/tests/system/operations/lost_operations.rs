@@ -394,3 +394,26 @@ async fn phone_drops_the_move_of_an_origin_that_a_restore_has_lost() {
     .await;
     assert!(output.contains("move: dropped"), "known bug: a phone keeps a revision that a restore has lost: {output}");
 }
+
+/// See journal/bug-phones-keep-lost-radio-address.md.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+#[should_panic(expected = "known bug: a phone keeps the lost address of a radio (status 124)")]
+async fn phone_finds_a_radio_at_the_address_of_the_backup() {
+    run_restore_script(
+        r#"
+        publish_clip goal; xorcast backup venue.backup
+        xorcast token issue phone --phone-id 1 > phone.token
+        start_phone --config hosts/app/cluster.toml; wait_for_listing goal
+        stop_process ${pids[radio-0]}; xorcast config move radio 0 127.0.0.2
+        wait_until "grep -F 127.0.0.2 phone/latest-cluster.toml"
+        for index in 0 1; do stop_process ${pids[origin-$index]}; done
+        restore_cluster 0 venue.backup; start_server radio-0; confirm_restore placement
+        xorcast token issue phone --phone-id 2 > new.token
+        phone=new start_phone --config hosts/app/cluster.toml; wait_until "grep 'has_radio.:true' new.events"
+        timeout 5 bash -c "until grep has_radio phone.events | tail -1 | grep 'has_radio.:true'; do sleep 0.2; done" ||
+            { echo "known bug: a phone keeps the lost address of a radio (status $?)"; false; }
+        "#,
+    )
+    .await;
+}
