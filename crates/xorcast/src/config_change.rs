@@ -55,6 +55,16 @@ impl<'a> ConfigChange<'a> {
         }
     }
 
+    /// The edits of a file with an earlier revision cannot be told from the cluster's changes since then.
+    fn back_up_outdated_file(&self, next: &ClusterConfig) -> anyhow::Result<()> {
+        if self.local.revision < self.committed.revision && !self.local.list_changes(next).is_empty() {
+            let path = self.api.config.with_added_extension(format!("revision-{}", self.local.revision));
+            replace_file(&path, &std::fs::read_to_string(&self.api.config)?, 0o644)?;
+            eprintln!("warning: the file is outdated, so no edit in it is applied; {} is a copy", path.display());
+        }
+        Ok(())
+    }
+
     /// Commits `config` as the next revision unless it changes nothing, and updates the operator's files.
     /// Returns the committed configuration and the text for the operator.
     pub async fn commit_config(&self, mut config: ClusterConfig) -> anyhow::Result<(ClusterConfig, String)> {
@@ -68,6 +78,7 @@ impl<'a> ConfigChange<'a> {
             self.committed.validate_successor(&config)?;
             xorcast_net::validate_config(&config)?;
         }
+        self.back_up_outdated_file(&config)?;
         // An unchanged configuration is sent too, because an interrupted command's change can still be on its way.
         config.revision = match self.is_exclusive {
             true => self.client.set_config_exclusively(config.to_toml()).await?,

@@ -260,3 +260,18 @@ async fn segmented_clip_keeps_its_order_of_publication() {
     )
     .await;
 }
+
+#[tokio::test]
+async fn change_keeps_the_edits_of_a_file_with_an_earlier_revision() {
+    run_cluster_script(
+        r#"
+        start_hosts
+        sed 's/^deadline_s = .*/deadline_s = 25.0/' cluster.toml | tee expected.toml > edited.toml
+        xorcast config move radio 0 127.0.0.2
+        xorcast config move radio 0 127.0.0.3 --config edited.toml 2> warning.txt
+        cmp edited.toml.revision-0 expected.toml
+        grep -F edited.toml.revision-0 warning.txt
+        "#,
+    )
+    .await;
+}
