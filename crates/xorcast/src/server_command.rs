@@ -179,3 +179,26 @@ impl Server<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use xorcast_net::{ClusterSetup, NodeReport, NodeSample, SampleError, Topology};
+    use xorcast_proto::{Timestamp, VenueParameters};
+
+    use super::*;
+
+    /// See journal/bug-clock-tie-stops-origins.md.
+    #[test]
+    #[should_panic(expected = "known bug: an origin takes the clock of one replica")]
+    fn origin_keeps_a_clock_that_agrees_with_one_of_two_replicas() {
+        let topology = Topology::allocate_loopback(3, 1, 40).unwrap();
+        let config = Arc::new(ClusterSetup::generate(VenueParameters::reference(50), topology).unwrap().config);
+        let create_sample = |clock_offset_s| {
+            let report = NodeReport::new(0, &config, Timestamp(0));
+            Ok(NodeSample { report, config: config.clone(), clock_offset_s, clock_error_s: 0.01 })
+        };
+        let survey = Survey(vec![create_sample(6.3e8), create_sample(0.0), Err(SampleError::Unreachable)]);
+        let origin = Server { role: ServerRole::Origin, index: 0, data_directory: Path::new("") };
+        assert_eq!(origin.find_clock_step(&survey), None, "known bug: an origin takes the clock of one replica");
+    }
+}
