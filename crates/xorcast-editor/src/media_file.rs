@@ -227,7 +227,16 @@ impl MediaFile {
     /// Checks that the file is not likely to be a truncated copy of `stored`, which it would replace. Returns warnings.
     pub(crate) fn check_completeness(&mut self, stored: Option<&Clip>) -> Result<Vec<String>, DraftError> {
         let replaced = stored.filter(|clip| !self.is_stored_as(clip));
-        self.truncations.drain(..).map(|truncation| truncation.check_replacement(replaced)).collect()
+        // `check_truncated_copies` decides whether such a file may replace `stored`.
+        let caption_warning = self.last_block_time.filter(|_| self.has_unstated_length).map(|duration| {
+            let sign = TruncationSign::UnmarkedEnd(self.summary.media_type);
+            Ok(PossibleTruncation { path: self.path.clone(), sign, duration }.to_string())
+        });
+        self.truncations
+            .drain(..)
+            .map(|truncation| truncation.check_replacement(replaced))
+            .chain(caption_warning)
+            .collect()
     }
 
     /// A duration that version 0.3 has stored includes an MP4 file's start offset, and lacks an MPEG-TS file's longer

@@ -425,6 +425,25 @@ async fn piped_matroska_file_with_a_long_caption_replaces_its_source_unless_it_i
     Ok(())
 }
 
+#[tokio::test]
+async fn piped_matroska_file_with_a_long_caption_is_a_low_rendition_unless_it_is_cut() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let editor = Editor::start().await?;
+    editor.write_file("text.srt", "1\n00:00:00,000 --> 00:00:08,000\nCAPTION\n")?;
+    editor.create_video("goal.mkv", 5, "-i text.srt -g 25")?;
+    editor.run_ffmpeg("-i goal.mkv -map 0 -an -s 32x18 -g 25 -c:s copy -cluster_time_limit 500 -seekable 0 low.mkv")?;
+    let bytes = fs::read(editor.get_path("low.mkv"))?;
+    let mut cluster_offsets = (0..bytes.len()).filter(|&offset| bytes[offset..].starts_with(b"\x1f\x43\xb6\x75"));
+    fs::write(editor.get_path("cut.mkv"), &bytes[..cluster_offsets.nth(2).unwrap()])?;
+    editor.assert_failures(&[("publish goal.mkv --low-rendition cut.mkv", "but the original lasts")]).await;
+    editor.run_line("publish goal.mkv").await?;
+    editor.assert_failures(&[("update goal --low-rendition cut.mkv", "but the original lasts")]).await;
+    editor.run_line("update goal --low-rendition low.mkv").await?;
+    let output = editor.run_line("publish cut.mkv").await?;
+    assert!(output.contains("may be truncated"), "{output}");
+    Ok(())
+}
+
 /// journal/bug-cut-matroska-without-duration.md
 #[tokio::test]
 #[should_panic(expected = "known bug: a cut export replaces a complete version")]
