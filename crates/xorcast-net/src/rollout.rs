@@ -102,7 +102,7 @@ impl ClusterSurvey {
 
     /// Returns `None` if the others can serve without `server`: one other origin is ready, or all other replicas are
     /// ready and keep a majority.
-    pub(crate) fn find_missing_replacement(&self, server: ServerId) -> Option<Dependency> {
+    pub fn find_missing_replacement(&self, server: ServerId) -> Option<Dependency> {
         let others = self.list_servers().filter(|&(other, _)| other.role == server.role && other != server);
         let find_dependency = |(other, report): (ServerId, Option<&NodeReport>)| match report {
             None if self.is_running(other) => Some(Dependency::Answer(other)),

@@ -106,13 +106,7 @@ pub async fn set_config(
     let mut needs_idle_cluster = match survey.find_change_condition(&current, &next, phase == Phase::Live) {
         ChangeCondition::None => false,
         ChangeCondition::NoOpenRequest => true,
-        ChangeCondition::Wait(dependency) => {
-            if let Dependency::PhoneContact(_) = dependency {
-                // After a repair, the probe is the contact.
-                find_unreached_origin(&context, &survey, [&current, &next]).await;
-            }
-            return Err(HttpError::for_wait(dependency));
-        }
+        ChangeCondition::Wait(dependency) => return Err(HttpError::for_wait(dependency)),
         ChangeCondition::Unreachable(server) => {
             return Err(HttpError::for_unavailable_service(format!("{server} runs, but this replica cannot reach it")));
         }
@@ -128,9 +122,13 @@ pub async fn set_config(
         check_trust(context.clone(), &current, next.clone()).await?;
         check_origin_tokens(&survey, &next)?;
     }
-    if !needs_idle_cluster && let Some(origin) = find_unreached_origin(&context, &survey, [&current, &next]).await {
-        if origin.is_move && phase == Phase::Live {
-            return Err(HttpError::for_wait(Dependency::PhoneContact(origin.server)));
+    // After a failover, the restart of the only origin that phones reach waits for a time without open requests.
+    needs_idle_cluster |= current.describe_differences(&next, "").is_some()
+        && (survey.list_running_servers())
+            .any(|(server, _)| matches!(survey.find_missing_replacement(server), Some(Dependency::PhoneContact(_))));
+    if !needs_idle_cluster && let Some(origin) = find_unreached_origin(&context, &survey, [&current, &next]).await? {
+        if phase == Phase::Live {
+            return Err(HttpError::for_wait(Dependency::PhoneContact(origin)));
         }
         needs_idle_cluster = true;
     }

@@ -268,6 +268,58 @@ async fn cap_rises_during_a_match_although_phones_reach_only_one_origin() {
 }
 
 #[tokio::test]
+async fn move_of_an_origin_asks_the_phones_of_every_replica() {
+    let script = r#"
+        stop_process $phone_pid; rm -r phone
+        sed -i '0,/^phone_address = "127.0.0.1/s//phone_address = "127.0.0.9/' hosts/app/cluster.toml
+        start_phone --config hosts/app/cluster.toml --quota-bytes 0 --no-radio; watch_clip goal --retry 20
+        expect_error 'a phone to reach origin 1' xorcast config move origin 0 127.0.0.2 --timeout 4s
+    "#;
+    run_cluster_script(&["unreached=1", START_WITH_UNREACHED_ORIGIN, script].concat()).await;
+}
+
+#[tokio::test]
+async fn idle_phone_does_not_erase_the_failover_of_another() {
+    let script = r#"
+        # A failover soon after an origin's start does not count against it.
+        sleep 6
+        wait_until "call_api ${origin_urls[0]}/metrics | grep '^xorcast_origin_holds_lease 1'"
+        watch_clip goal --retry 20
+        wait_for_status 'failed over from origin 0'
+        stop_process $phone_pid; rm -r phone; start_phone --quota-bytes 0 --no-radio
+        expect_error 'a phone to reach origin 0' xorcast config move origin 1 127.0.0.2 --timeout 4s
+    "#;
+    run_cluster_script(&["unreached=0", START_WITH_UNREACHED_ORIGIN, script].concat()).await;
+}
+
+/// Starts a second phone, whose request stays open because it reaches no origin.
+const OPEN_STALLED_REQUEST: &str = r#"
+    watch_clip goal --retry 20
+    phone=stalled; xorcast token issue phone --phone-id 2 > $phone.token
+    sed 's/^fetch_address = "127.0.0.1/fetch_address = "127.0.0.9/' cluster.toml > $phone.toml
+    start_phone --config $phone.toml --quota-bytes 0 --no-radio
+    wait_until "call_api ${replica_urls[0]}/metrics | grep '^xorcast_open_requests 0'"
+    watch_clip goal --retry 20 &
+    wait_until "call_api ${replica_urls[0]}/metrics | grep '^xorcast_open_requests 1'"
+"#;
+
+#[tokio::test]
+async fn phone_without_the_standby_origin_does_not_block_the_move_of_a_stopped_replica() {
+    let script = "stop_process ${pids[coordinator-2]}; xorcast config move replica 2 127.0.0.2 --timeout 4s";
+    run_cluster_script(&["unreached=1", START_WITH_UNREACHED_ORIGIN, OPEN_STALLED_REQUEST, script].concat()).await;
+}
+
+#[tokio::test]
+async fn phone_without_the_standby_origin_does_not_block_a_higher_cap() {
+    let script = r#"
+        # The timeout can end the wait for the restarts.
+        xorcast config set origin_mbit_s=20000 --timeout 5s || true
+        grep -x 'revision = 1' cluster.toml
+    "#;
+    run_cluster_script(&["unreached=1", START_WITH_UNREACHED_ORIGIN, OPEN_STALLED_REQUEST, script].concat()).await;
+}
+
+#[tokio::test]
 async fn editor_whose_file_lacks_an_origin_still_needs_two_copies() {
     run_cluster_script(
         r#"
