@@ -57,8 +57,8 @@ impl Observations {
     }
 }
 
-/// The radios' reports with their source addresses, for a change of `trust` that is being checked.
-pub struct RadioReports(pub broadcast::Sender<(IpAddr, RadioReport)>);
+/// The radios' polls with their source addresses, for a change of the configuration that is being checked.
+pub struct RadioReports(pub broadcast::Sender<(IpAddr, Option<RadioReport>)>);
 
 impl Default for RadioReports {
     fn default() -> Self {

@@ -10,6 +10,7 @@ use xorcast_control::{Command, Response, StoredConfig};
 use xorcast_net::{Address, Claims, ClusterConfig, Scope, ServerRole, Token, build_https_client, get_timestamp};
 use xorcast_proto::timing::COMMIT_TIMEOUT;
 
+use crate::api::radios::has_radio_on_new_host;
 use crate::context::Context;
 use crate::deferred_merge::merge_deferred_settings;
 use crate::restore::{MergeScope, allows_unsafe_merge, merge_lost_config};
@@ -154,8 +155,16 @@ pub async fn commit_lost_changes(context: &Context, origin_index: usize, remembe
         // The origin's own move stops nothing, unless another process answers at its configured address.
         let is_answering = context.origin_survey.lock().list_samples().any(|(index, _)| index == origin_index);
         // A radio that runs the lost revision would exit on a successor with its earlier address.
-        let includes_radios = !is_idle && current.can_use_radios_of(remembered).await;
-        let scope = MergeScope::Safe { movable_origin: (!is_answering).then_some(origin_index), includes_radios };
+        let includes_radios = !is_idle && current.can_use_radios_of(remembered).await
+            // A radio's port can admit only phones, so a failed connection does not show which list is in use.
+            && (!remembered.has_unreachable_radio().await || has_radio_on_new_host(context, &current, remembered).await);
+        let movable_origin = (!is_answering).then_some(origin_index);
+        // Deferring a rate takes a new revision, which would supersede a radio's move that only another origin remembers.
+        let keeps_revision = !is_idle
+            && list_unmerged_origins(context).into_iter().any(|index| usize::from(index) != origin_index)
+            && current.is_safe_successor(remembered, movable_origin)
+            && current.has_unreachable_radio().await;
+        let scope = if keeps_revision { MergeScope::All } else { MergeScope::Safe { movable_origin, includes_radios } };
         let safe = merge_lost_config(context, &current, remembered, scope);
         let next =
             if is_idle { merge_lost_config(context, &current, remembered, MergeScope::All) } else { safe.clone() };

@@ -73,6 +73,18 @@ impl ClusterConfig {
         }
     }
 
+    /// Returns whether `other` is a later revision that takes no capacity and moves no server but `movable_origin`.
+    pub fn is_safe_successor(&self, other: &Self, movable_origin: Option<usize>) -> bool {
+        let with_rates = Self { venue: other.venue.clone(), radios: other.radios.clone(), ..self.clone() };
+        self.list_unsafe_changes(other).is_empty()
+            && self.merge_changes(other, 0).as_ref() == Some(other)
+            && with_rates.select_safe_changes(other, movable_origin) == *other
+    }
+
+    pub async fn has_unreachable_radio(&self) -> bool {
+        self.probe_served_cells().await.len() < self.radios.iter().map(|radio| radio.cells.len()).sum()
+    }
+
     /// Returns the cells whose radio accepts a connection.
     async fn probe_served_cells(&self) -> Vec<u32> {
         let probes = self.radios.iter().map(|RadioConfig { address, cells }| async move {

@@ -1,5 +1,7 @@
 //! The radios' polls, and the certificates that those report.
 
+use std::net::IpAddr;
+
 use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{ConnectInfo, Query, State};
@@ -14,9 +16,7 @@ pub async fn list_revoked_ids(
     ConnectInfo(BaseRevision { client_address, .. }): ConnectInfo<BaseRevision>,
     report: Result<Query<RadioReport>, QueryRejection>,
 ) -> Json<Vec<u64>> {
-    if let Ok(Query(report)) = report {
-        drop(context.monitor.radio_reports.0.send((client_address, report)));
-    }
+    drop(context.monitor.radio_reports.0.send((client_address, report.ok().map(|Query(report)| report))));
     Json(context.venue.read_state().get_revoked_token_ids().iter().copied().collect())
 }
 
@@ -29,15 +29,36 @@ pub async fn find_untrusted_radio(context: &Context, config: &ClusterConfig, tru
     let mut reports = context.monitor.radio_reports.0.subscribe();
     let receive_untrusted_report = async {
         loop {
-            if let Ok((source, RadioReport { radio_index, certificate })) = reports.recv().await
+            if let Ok((source, Some(RadioReport { radio_index, certificate }))) = reports.recv().await
                 && let Some(radio) = config.radios.get(radio_index)
                 && verify_certificate(trust, ServerRole::Radio, &certificate).is_err()
-                && let Ok(mut addresses) = tokio::net::lookup_host((radio.address.host.as_str(), 0)).await
-                && addresses.any(|address| address.ip() == source)
+                && is_address_of_host(source, &radio.address.host).await
             {
                 return ServerId { role: ServerRole::Radio, index: radio_index };
             }
         }
     };
     tokio::time::timeout(RadioReport::TIMEOUT, receive_untrusted_report).await.ok()
+}
+
+/// Returns whether a radio polls from a host that has a radio in `other`, but none in `current`.
+pub async fn has_radio_on_new_host(context: &Context, current: &ClusterConfig, other: &ClusterConfig) -> bool {
+    let mut hosts = Vec::from_iter(other.radios.iter().map(|radio| &radio.address.host));
+    hosts.retain(|&host| current.radios.iter().all(|radio| radio.address.host != *host));
+    let mut reports = context.monitor.radio_reports.0.subscribe();
+    let receive_poll = async {
+        loop {
+            let Ok((source, _)) = reports.recv().await else { continue };
+            for host in &hosts {
+                if is_address_of_host(source, host).await {
+                    return;
+                }
+            }
+        }
+    };
+    tokio::time::timeout(RadioReport::TIMEOUT, receive_poll).await.is_ok()
+}
+
+async fn is_address_of_host(source: IpAddr, host: &str) -> bool {
+    tokio::net::lookup_host((host, 0)).await.is_ok_and(|mut addresses| addresses.any(|address| address.ip() == source))
 }

@@ -136,3 +136,49 @@ async fn phone_plays_from_an_origin_after_the_loss_and_after_the_recovery_of_its
     )
     .await;
 }
+
+/// Origin 1 remembers `origin_mbit_s`, but not the later move of the radio.
+#[cfg(target_os = "linux")]
+async fn start_outdated_origin_beside_moved_radio(origin_mbit_s: u32) {
+    let script = r#"
+        publish_clip goal; xorcast backup venue.backup
+        xorcast config set origin_mbit_s=$cap; stop_process ${pids[origin-1]}
+        xorcast config move radio 0 127.0.0.2; stop_process ${pids[origin-0]}
+        xorcast radio & radio_pid=$!
+        restore_cluster 0 venue.backup; confirm_restore live; kill -0 $radio_pid; start_server origin-1
+        wait_until "xorcast config pull && grep '^revision = [1-9]' cluster.toml"
+        grep -E '^revision = 1$|127.0.0.2' cluster.toml || { echo "the merge supersedes the radio's move (status $?)"; false; }
+        kill -0 $radio_pid
+    "#;
+    run_restore_script(&format!("cap={origin_mbit_s}{script}")).await;
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn outdated_origin_with_a_higher_cap_stops_no_moved_radio() {
+    start_outdated_origin_beside_moved_radio(20000).await;
+}
+
+/// See journal/bug-outdated-origin-stops-moved-radio.md.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+#[should_panic(expected = "the merge supersedes the radio's move (status 1)")]
+async fn outdated_origin_with_a_lower_cap_stops_no_moved_radio() {
+    start_outdated_origin_beside_moved_radio(9000).await;
+}
+
+/// A radio behind a firewall accepts no connection of a replica either.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn merge_during_a_match_moves_no_radio_to_an_address_without_one() {
+    run_restore_script(
+        r#"
+        publish_clip goal; xorcast backup venue.backup; xorcast config move radio 0 127.0.0.2
+        for index in 0 1; do stop_process ${pids[origin-$index]}; done; wait ${pids[radio-0]}
+        restore_cluster 0 venue.backup; confirm_restore live; start_server origin-0
+        wait_until "xorcast config pull && grep '^revision = [1-9]' cluster.toml"
+        if grep 127.0.0.2 cluster.toml; then false; fi
+        "#,
+    )
+    .await;
+}
