@@ -27,7 +27,7 @@ pub struct Editor {
     pub api: ApiClient,
     /// A larger batch takes several requests. At most [`MAX_BODY_BYTES`].
     pub max_body_bytes: usize,
-    publisher: Publisher,
+    pub(crate) publisher: Publisher,
     geometry: Geometry,
 }
 

@@ -1,9 +1,11 @@
 //! Signs of a truncation that a complete file can have too. They are a warning, unless a longer version would be lost.
 
 use std::fs::File;
+use std::io::{self, Read};
 use std::path::PathBuf;
 use std::time::Duration;
 
+use tempfile::NamedTempFile;
 use xorcast_api::Clip;
 use xorcast_proto::{Geometry, MediaType};
 
@@ -13,6 +15,8 @@ use crate::{DraftError, Editor, EditorError};
 
 /// An index can change a file's duration by a few frames.
 const MAX_DURATION_DIFFERENCE_S: f64 = 0.2;
+/// Unrelated files usually differ within this many bytes.
+const FIRST_COMPARISON_BYTES: u64 = 64 << 10;
 
 #[derive(Debug, thiserror::Error)]
 pub enum TruncationSign {
@@ -73,8 +77,7 @@ impl Editor {
     async fn check_prefix(&self, file: &MediaFile, stored: &Clip) -> Result<(), DraftError> {
         if file.summary.media_type == stored.media_type
             && file.summary.size_bytes < stored.size_bytes
-            && let Ok(content) = self.download_clip(stored).await
-            && File::open(content.path()).and_then(|content| file.is_prefix_of(content)).unwrap_or(false)
+            && self.is_prefix_of_stored(file, stored).await.unwrap_or(false)
         {
             // The duration of opaque content is not read from the file.
             if stored.media_type == MediaType::Opaque {
@@ -83,6 +86,20 @@ impl Editor {
             check_unmarked_end(file, file.summary.duration.unwrap_or_default(), stored)?;
         }
         Ok(())
+    }
+
+    /// Downloads no more than the size of `file`, and only [`FIRST_COMPARISON_BYTES`] if those differ.
+    async fn is_prefix_of_stored(&self, file: &MediaFile, stored: &Clip) -> io::Result<bool> {
+        let (content, size_bytes) = (NamedTempFile::new()?, file.summary.size_bytes);
+        let first_bytes = size_bytes.min(FIRST_COMPARISON_BYTES);
+        let hash_start =
+            |path| io::Result::Ok(blake3::Hasher::new().update_reader(File::open(path)?.take(first_bytes))?.finalize());
+        self.publisher.download_prefix(stored, content.path(), first_bytes).await.map_err(io::Error::other)?;
+        if hash_start(content.path())? != hash_start(&file.path)? {
+            return Ok(false);
+        }
+        self.publisher.download_prefix(stored, content.path(), size_bytes).await.map_err(io::Error::other)?;
+        file.is_prefix_of(content.reopen()?)
     }
 
     /// A `file` whose caption outlasts its last block at `time` can be cut, unless the blocks of `stored` end there too.

@@ -408,6 +408,21 @@ async fn program_stream_that_is_cut_between_packs_does_not_replace_its_source() 
     editor.run_line("replace goal recut.mp4").await.map(drop)
 }
 
+/// The current version's 8 MB take over 2 minutes under the cap.
+#[tokio::test]
+async fn unrelated_program_stream_replaces_a_version_without_its_download() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let editor =
+        Editor::start_with_venue(VenueParameters { origin_mbit_s: 0.5, ..VenueParameters::reference(50) }).await?;
+    editor.create_video("goal.mpg", 8, "-b:v 8M -minrate 8M -maxrate 8M -bufsize 2M")?;
+    editor.create_video("recut.mpg", 1, "")?;
+    editor.run_line("publish goal.mpg").await?;
+    editor.cluster.operator.api.set_phase(xorcast_api::Phase::Live).await?;
+    // The origins learn of the phase at their next poll.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    tokio::time::timeout(Duration::from_secs(40), editor.run_line("replace goal recut.mpg")).await?.map(drop)
+}
+
 #[tokio::test]
 async fn piped_matroska_file_with_a_long_caption_replaces_its_source_unless_it_is_cut() -> Result<()> {
     let _permit = acquire_cluster_permit().await;
@@ -439,8 +454,11 @@ async fn piped_matroska_file_with_a_long_caption_is_a_low_rendition_unless_it_is
     editor.run_line("publish goal.mkv").await?;
     editor.assert_failures(&[("update goal --low-rendition cut.mkv", "but the original lasts")]).await;
     editor.run_line("update goal --low-rendition low.mkv").await?;
-    let output = editor.run_line("publish cut.mkv").await?;
-    assert!(output.contains("may be truncated"), "{output}");
+    let setup = &editor.cluster.setup;
+    let library = xorcast_editor::Editor::new(&setup.config, &setup.issue_token(xorcast_net::Scope::Editor))?;
+    let drafts = select_new_clips(&[editor.get_path("cut.mkv")], &Default::default())?.drafts;
+    let warnings = library.check_drafts(drafts, false).await?.warnings;
+    assert!(warnings.iter().any(|text| text.contains("may be truncated")), "{warnings:?}");
     Ok(())
 }
 
