@@ -7,7 +7,7 @@ and origin 0 the later 9000. When origin 0 and then origin 1 returned in `live`,
 
 **Cause.** The merge that omits the lower cap keeps the backup's `settings_revision`. The outdated revision outranks that, and a higher cap counts as safe.
 
-**Fix.** During a match, no rate changes. [The deferred merge](deferred-merge.md) then reads every origin that has returned, and applies the last settings.
+**Fix.** During a match, no rate changes, [unless deferring it could stop a radio](bug-outdated-origin-stops-moved-radio.md). [The deferred merge](deferred-merge.md) then reads every origin that has returned, and applies the last settings.
 
 **Rejected.** Recording the omitted revision does not help if the outdated origin returns first.
 

@@ -14,7 +14,7 @@ That also covers added and removed radios.
 
 **Cost.** If the lists differ and a radio's host is silent, each merge takes up to 1.5 s longer.
 
-**Limit.** A replica that cannot reach any radio takes the remembered list.
+**Limit.** A replica that cannot reach the radios [relies on their polls](bug-merge-stops-radio-behind-firewall.md).
 
 **Tests.** In `operations::config_merges`, `origin_that_returns_during_a_match_stops_no_moved_radio` failed without the fix.
 `merge_after_the_match_applies_only_the_last_settings` covers a radio at the backup's address.

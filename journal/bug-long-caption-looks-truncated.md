@@ -9,7 +9,7 @@ An independent model tester (clients) found it with 10 s of video and a caption 
 **Fix.** Each block's stated duration counts. That alone would accept a file that is cut between clusters during its last caption. So if only a caption reaches the stated end,
 the command downloads the current version, and refuses the file if that version's blocks continue for longer. On real processes, the piped copy now replaces its source, and a cut one does not.
 
-**Cost.** That download. A first publication of a file that is cut during such a caption gets no warning. A shorter piped recut with such a caption is
+**Cost.** That download. The file [still gets a warning](bug-cut-captioned-low-rendition.md). A shorter piped recut with such a caption is
 [still refused](bug-complete-piped-webm-refused.md).
 
 **Tests.** `piped_matroska_file_whose_caption_outlasts_the_video_is_complete` in xorcast-media failed without the fix. The system test

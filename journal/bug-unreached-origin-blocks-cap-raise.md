@@ -7,10 +7,10 @@ An independent model tester (core) found this regression of [the fix for moves](
 
 **Cause.** `Dependency::PhoneContact` applied to restarts as well as to moves. Only a phone's fetch or the origin's restart ended it.
 
-**Fix.** [Phones now try every origin](bug-move-trusts-untried-origin.md) before a change, which ends the dependency after a repair. While the partition lasts, the change commits when no request is open, and admission pauses for the restarts, as with a single origin.
+**Fix.** While the dependency lasts, the change commits when no request is open, and admission pauses for the restarts, as with a single origin.
 
-**Rejected.** Exempting restarts would briefly stop the only origin that phones reach.
+**Rejected.** Exempting restarts would briefly stop the only origin that phones reach. Ending the dependency with a probe [made a move unsafe](bug-probe-erases-failover.md).
 
-**Cost.** During a partition, new requests are refused for the seconds of the restarts, and the change waits while any request is open.
+**Cost.** Until a phone reaches the other origin or that restarts, new requests are refused for the seconds of the restarts, and the change waits while any request is open.
 
 **Tests.** `cap_can_rise_during_a_match_after_a_failover` (xorcast-net) and the system test `cap_rises_during_a_match_although_phones_reach_only_one_origin` failed without the fix.

@@ -14,6 +14,8 @@ Applying a safe subset once [stopped a moved radio](bug-live-merge-stops-moved-r
 The result keeps the rank of the backup's settings, so each origin stores and reports what is missing. Once the cluster is idle and all returned origins answer,
 the replicas run the ordinary merge, last settings first. No replicated state or Raft command is new.
 
+The two halves of invariant 2 conflict if [a radio can be running a revision that no returned origin has](bug-outdated-origin-stops-moved-radio.md). A higher rate then applies at once.
+
 After the confirmation, a replica adopts a revision from its survey of the origins only if that is safe. Any other goes through the commit that pauses admission.
 
 | Rejected option | Reason |
