@@ -9,7 +9,7 @@ Its control connection still worked. Up to 35 of about 60 requests were late, an
 seemed to be out of range, and fetched its own copy, whereas admission had booked one relayed copy per cell.
 
 **Fix.** If most of a clip's requesters, and at least two, have heard none of 48 consecutive transmissions of a phone that offers the clip, the planner treats that phone as crashed
-for one deadline, and discards their loss samples. A cell's last sharer stays. The rule needs no result from the sender's radio, which on multicast reports lost frames as sent.
+for [1 s at first](bug-radio-stall-excludes-holder.md), and discards their loss samples. A cell's last sharer stays. The rule needs no result from the sender's radio, which on multicast reports lost frames as sent.
 
 | The tester's script, one run each | Late | Longest wait | Origin copies |
 | --- | --- | --- | --- |
@@ -18,7 +18,7 @@ for one deadline, and discards their loss samples. A cell's last sharer stays. T
 
 **Also tried.** Keeping the samples: the test's cell needed 2.2 to 3.1 copies instead of 1.2.
 
-**Cost.** A stall of the whole radio looks the same, and then costs the relayed copy that admission has booked.
+**Cost.** A stall of the whole radio looks the same, so the origin then replaces the holder for a moment. The table predates the short exclusions.
 
 **Not covered,** and not tried: an unheard relay, or an unheard holder that alternates with another one.
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rustc_hash::FxHashSet;
 use slab::Slab;
 use xorcast_admission::time_budget::get_delivery_deadline;
 use xorcast_admission::{ArrivalForecast, Envelope};
@@ -204,13 +205,17 @@ impl Cell {
     pub fn exclude_unheard_sender(&mut self, now: Timestamp, slot: RequestSlot) {
         let Some(sender) = self.requests[slot].find_unheard_sender() else { return };
         let clip = &self.clips[self.requests[slot].clip];
-        let is_affected = |&&other: &&RequestSlot| self.requests[other].find_unheard_sender() == Some(sender);
+        let count_phones = |predicate: &dyn Fn(&&Request) -> bool| {
+            let requests = clip.requesters.iter().map(|&other| &self.requests[other]);
+            requests.filter(predicate).map(|request| request.phone).collect::<FxHashSet<_>>().len()
+        };
         if self.phones.is_sharer(sender)
             && self.phones[sender].completed_clips.iter().any(|offer| offer.content == clip.content)
-            && 2 * clip.requesters.iter().filter(is_affected).count() > clip.requesters.len().max(2)
+            && 2 * count_phones(&|request| request.find_unheard_sender() == Some(sender))
+                > count_phones(&|_| true).max(2)
             && self.phones.count_sharers() > 1
         {
-            self.phones.exclude_sender(sender, now + self.parameters.get_deadline());
+            self.phones.exclude_sender(now, sender, self.parameters.get_deadline());
             clip.requesters.iter().for_each(|&other| self.requests[other].discard_ordered_samples());
         }
     }

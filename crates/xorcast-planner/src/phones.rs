@@ -16,6 +16,8 @@ use crate::bits;
 const QUARANTINE_REPORT_COUNT: usize = 3;
 /// One receiver's reports count against at most this many senders.
 pub const MAX_REPORTS_PER_RECEIVER: usize = 128;
+/// A stall of the whole radio looks like an unheard sender, so only repeated exclusions are long.
+const MIN_EXCLUSION_DURATION: Duration = Duration::from_secs(1);
 /// Phone sets grow in steps of this many words, because each step copies every holder matrix.
 const GROWTH_WORDS: usize = bits::BLOCK_WORDS;
 
@@ -32,6 +34,7 @@ pub struct Phone {
     lease_expires_at: Timestamp,
     /// Until then, the phone is no sharer, because its frames have reached nobody.
     excluded_until: Timestamp,
+    exclusion_duration: Duration,
 }
 
 #[derive(Debug)]
@@ -39,6 +42,7 @@ pub struct PhoneTable {
     phones: Slab<Phone>,
     slots: FxHashMap<PhoneId, PhoneSlot>,
     sharers: Vec<u64>,
+    excluded_phones: Vec<PhoneId>,
     /// Transmissions ordered from each slot.
     sent_counts: Vec<u32>,
     reporters_by_sender: FxHashMap<PhoneId, Vec<PhoneId>>,
@@ -56,6 +60,7 @@ impl Default for PhoneTable {
             phones: Slab::new(),
             slots: FxHashMap::default(),
             sharers: vec![0; GROWTH_WORDS],
+            excluded_phones: Vec::new(),
             sent_counts: vec![0; GROWTH_WORDS * 64],
             reporters_by_sender: FxHashMap::default(),
             report_counts: FxHashMap::default(),
@@ -129,6 +134,7 @@ impl PhoneTable {
             is_consenting,
             lease_expires_at: previous.map_or(now, |phone| phone.lease_expires_at),
             excluded_until: previous.map_or(Timestamp(0), |phone| phone.excluded_until),
+            exclusion_duration: previous.map_or(Duration::ZERO, |phone| phone.exclusion_duration),
         };
         let slot = match self.find_slot(id) {
             Some(slot) => {
@@ -179,15 +185,31 @@ impl PhoneTable {
         phone.lease_expires_at = phone.lease_expires_at.min(expires_at);
     }
 
-    /// Treats `slot` as crashed, up to its first renewal after `until`.
-    pub fn exclude_sender(&mut self, slot: PhoneSlot, until: Timestamp) {
-        self.phones[slot].excluded_until = until;
+    /// Treats `slot` as crashed. The duration doubles if its last exclusion has ended less than `max_duration` ago.
+    pub fn exclude_sender(&mut self, now: Timestamp, slot: PhoneSlot, max_duration: Duration) {
+        let phone = &mut self.phones[slot];
+        let is_repeated = now < phone.excluded_until + max_duration;
+        let duration = if is_repeated { 2 * phone.exclusion_duration } else { Duration::ZERO };
+        phone.exclusion_duration = duration.min(max_duration).max(MIN_EXCLUSION_DURATION);
+        phone.excluded_until = now + phone.exclusion_duration;
+        self.excluded_phones.push(phone.id);
         self.set_sharer(slot, false);
+    }
+
+    fn expire_exclusions(&mut self, now: Timestamp) {
+        for id in std::mem::take(&mut self.excluded_phones) {
+            match self.find_slot(id) {
+                Some(slot) if now < self.phones[slot].excluded_until => self.excluded_phones.push(id),
+                Some(slot) => self.update_sharer(now, slot),
+                None => {}
+            }
+        }
     }
 
     /// Removes the sharers without a lease, if the cell `has_requests`. It must precede each choice of senders.
     pub fn expire_leases(&mut self, now: Timestamp, has_requests: bool) {
         self.are_leases_required = has_requests;
+        self.expire_exclusions(now);
         if !has_requests {
             return;
         }
