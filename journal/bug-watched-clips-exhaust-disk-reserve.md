@@ -8,7 +8,7 @@ the gateway answered 507 (6 of 6 runs). With a restart after each clip, every re
 **Cause.** `offer_clip` and `retain_stores` keep ended downloads in unlinked files. Only their count and byte limits evicted them. Clips of up to 4 MiB are on the heap,
 which hid the bug from scaled tests.
 
-**Fix.** Before a download, the phone deletes such data until twice the clip's size is free: the oldest offered clips, then evicted clips, symbol logs and recovery pieces.
+**Fix.** Before a download, the phone deletes such data until twice the clip's size is free: offered clips, [the most cached first](bug-full-sharers-delete-requested-copies.md), then evicted clips, symbol logs and recovery pieces.
 It skips what is on the heap, and clips that the app or a pin also holds. The check waits for the files that are being freed in the background, within the storage wait limit.
 Admission counts only on copies with recovery pieces, so a phone no longer encodes them without space for another download of that size.
 On real processes with 31 MB of tmpfs, 30 of 30 consecutive reads succeed, and 3 of 30 did before.

@@ -16,7 +16,7 @@ use crate::job::{Task, TaskOutcome};
 use crate::offered_clip::OfferedClip;
 use crate::storage::DOWNLOAD_BUFFER_COUNT;
 use crate::symbol_store::SymbolStore;
-use crate::{Buffer, Output, PieceRead};
+use crate::{Buffer, Output, PieceRead, Storage};
 
 /// The symbols of a download that has ended. Orders can still name the pieces that it fetched under a grant.
 struct RetainedStore {
@@ -79,11 +79,21 @@ impl RetainedPieces {
     }
 
     /// Deletes the stored data that other phones' requests are least likely to need. Returns whether there was any.
-    fn delete_next_copy(&mut self) -> bool {
+    fn delete_next_copy(&mut self, storage: &dyn Storage) -> bool {
+        // The more of a clip this phone caches, the more of it other phones' caches can supply.
+        let count_uncached_percent = |&index: &usize| {
+            let (offer, mut pieces): (&OfferedClip, _) = (&self.offered_clips[index], Vec::new());
+            storage.list_pieces(offer.content, &mut pieces);
+            100_u32
+                .saturating_sub((100 * pieces.len() as u32).div_ceil(offer.manifest.payload.source_piece_count.max(1)))
+        };
+        let reclaimable_indexes =
+            (0..self.offered_clips.len()).filter(|&index| self.offered_clips[index].is_reclaimable());
+        let offer_index = reclaimable_indexes.min_by_key(count_uncached_percent);
         let has_stored_recovery =
             |offer: &&mut OfferedClip| offer.recovery.iter().any(|recovery| recovery.buffer.occupies_storage());
         let is_stored = |retained: &mut RetainedStore| retained.stores.iter().any(SymbolStore::occupies_storage);
-        self.offered_clips.extract_if(.., |offer| offer.is_reclaimable()).next().is_some()
+        offer_index.map(|index| self.offered_clips.remove(index)).is_some()
             || self.evicted_clips.extract_if(.., |evicted| evicted.offer.is_reclaimable()).next().is_some()
             || self.stores.extract_if(.., is_stored).next().is_some()
             || self
@@ -242,7 +252,9 @@ impl Phone {
     /// Deletes the data of ended downloads until the storage has space for the download of a clip of `size_bytes`.
     pub(super) fn reclaim_space(&mut self, size_bytes: u64, outputs: &mut Vec<Output>) {
         let mut has_deleted = false;
-        while self.storage.lacks_space(DOWNLOAD_BUFFER_COUNT, size_bytes) && self.retained.delete_next_copy() {
+        while self.storage.lacks_space(DOWNLOAD_BUFFER_COUNT, size_bytes)
+            && self.retained.delete_next_copy(&*self.storage)
+        {
             has_deleted = true;
         }
         if has_deleted {

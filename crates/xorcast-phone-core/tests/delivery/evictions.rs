@@ -150,3 +150,28 @@ fn evicted_clip_outlasts_many_completions_of_small_files() {
     let (mut fixture, clip) = create_sharer(MAX_OFFERS_PER_STATUS as u32 + 1, 3);
     assert!(can_send_clip(&mut fixture, &clip), "known bug: a clip was deleted within one deadline of its eviction");
 }
+
+/// Completes three clips, of which the second has `cached_piece_count` cached pieces, and starts a fourth download.
+/// Returns whether the first, which has had an order, can still be sent.
+fn can_send_ordered_clip_on_full_disk(cached_piece_count: PieceIndex) -> bool {
+    let mut fixture = create_sharer_with_space(4);
+    let clips = [0, 1, 2].map(|content| complete_clip(&mut fixture, content, 100));
+    fixture.storage.store_pieces(&clips[1], 0..cached_piece_count);
+    assert!(can_send_clip(&mut fixture, &clips[0]));
+    fixture.log = OutputLog::default();
+    fixture.start_download(3, &Clip::with_geometry(3, 200, SMALL_GEOMETRY, None));
+    assert!(fixture.log.get_accepted_clip(3).is_some(), "{:?}", fixture.log.events);
+    can_send_clip(&mut fixture, &clips[0])
+}
+
+#[test]
+fn full_disk_deletes_the_copy_of_a_cached_clip_first() {
+    assert!(can_send_ordered_clip_on_full_disk(30));
+}
+
+/// journal/bug-full-sharers-delete-requested-copies.md
+#[test]
+#[should_panic(expected = "known bug: a full disk deletes an ordered copy")]
+fn full_disk_keeps_an_ordered_copy_among_uncached_ones() {
+    assert!(can_send_ordered_clip_on_full_disk(0), "known bug: a full disk deletes an ordered copy");
+}
