@@ -7,60 +7,63 @@ The testers' scripts that these files mention are not in the repository.
 ## Open
 
 - [Accepted requests are late when all replicas suddenly starve](bug-all-replicas-starved.md)
-- [A radio outage of 0.3 s sends a cell's top-up to the origin](bug-brief-radio-outage-uses-origin.md)
 - [A change after a restore without origins drops the lost settings that they remember](bug-change-after-restore-drops-lost-settings.md)
+- [One replica's wrong clock can stop both origins](bug-clock-tie-stops-origins.md)
 - [A suspended request whose connection closes can lose its capacity](bug-closed-connection-ends-reservation.md)
 - [A complete WebM or MKV recut from a pipe cannot replace a longer version](bug-complete-piped-webm-refused.md)
 - [A complete MPEG-TS file cannot replace a longer version](bug-complete-transport-stream-refused.md)
-- [A cluster.toml with CRLF line endings counts as having another authority](bug-crlf-configuration-refused.md)
 - [A WebM or MKV file without a duration that is cut between clusters replaces a complete version](bug-cut-matroska-without-duration.md)
 - [The playlist of an MPEG-TS clip from an earlier release is partly an estimate during the download](bug-earlier-transport-stream-estimate.md)
-- [An evicted copy can supply less than admission has counted on](bug-evicted-copy-supplies-less.md)
+- [A phone that enrols before any origin has returned loses its layouts](bug-enrolment-before-origin-reverts-layouts.md)
+- [A sharer can start one order after its data directory was deleted](bug-first-order-after-directory-deletion.md)
+- [Nearly full sharers delete requested copies together](bug-full-sharers-delete-requested-copies.md)
 - [A directory from a time of fast clocks can displace a restore at which no origin ran](bug-future-history-without-origins.md)
-- [An origin whose addition a restore has lost is ignored if it returns during a match](bug-live-merge-ignores-added-origin.md)
-- [An outdated origin that returns during a match revives a replaced cap](bug-live-merge-revives-replaced-cap.md)
-- [An origin that returns during a match stops a radio whose move a restore has lost](bug-live-merge-stops-moved-radio.md)
-- [A complete piped MKV file whose caption outlasts the video cannot replace its source](bug-long-caption-looks-truncated.md)
-- [After a restore without origins, a lost token that revokes another escapes the revocation of its issuer](bug-lost-caller-escapes-revocation.md)
+- [An idle cell gets no new clip while its phones cannot reach its planner](bug-idle-cell-keeps-unreachable-planner.md)
+- [An idle phone without a radio link can miss catalog changes for a minute](bug-idle-phone-without-radio-misses-catalog.md)
+- [A sharer that evicts over 64 files within one deadline deletes some early](bug-many-evictions-delete-early.md)
 - [A move relies on an origin that phones have not tried](bug-move-trusts-untried-origin.md)
-- [A slow publication of a clip that is not in the catalog undoes a takedown](bug-new-publication-undoes-takedown.md)
 - [A seek in an MPEG-TS clip with open groups of pictures hangs](bug-open-gop-seek-hangs.md)
 - [A phone whose opt-out is still in the network gets orders](bug-order-after-opt-out.md)
+- [An outdated origin that returns during a match stops a radio that has moved since](bug-outdated-origin-stops-moved-radio.md)
 - [Eight overloaded workloads serve less than their tests' first floors](bug-overloaded-workload-shares.md)
-- [Phones keep a revision that a restore has lost](bug-phones-keep-lost-revision.md)
+- [Phones keep a radio's address that a restore has lost](bug-phones-keep-lost-radio-address.md)
 - [After an upgrade before the first match, `readiness` counts revoked phones](bug-readiness-counts-phone-revoked-after-upgrade.md)
-- [A follower that loses only TCP to the leader keeps its cells, which refuse for 15 s](bug-replica-without-commits-keeps-cells.md)
-- [A later restore applies a setting that a merge had omitted](bug-restore-applies-omitted-setting.md)
-- [A sharer that returns from a suspension transmits after `peering off`](bug-resumed-sharer-transmits-after-peering-off.md)
+- [With `replicas_per_phone`, `readiness` omits phones for about a second](bug-readiness-lags-with-replicas-per-phone.md)
+- [`keys retire` missed a radio that only phones can reach](bug-retirement-misses-unreachable-radio.md)
+- [A report that TCP retransmits after `phase placement` counts in the next match](bug-retransmitted-report-in-next-match.md)
 - [After a reboot of all replicas on earlier disk images, the old state is served while the origins are down](bug-rollback-without-origins.md)
+- [`clip segment` makes an old clip count as the newest](bug-segment-raises-publication-index.md)
+- [A sharer that is suspended for under 5 s can transmit after `peering off`](bug-short-suspension-outlasts-peering.md)
 - [Slow and damaged storage can still be accepted as a cache hit](bug-slow-cache-check-without-readmission.md)
 - [From a round trip of 400 ms between all replicas, requests are refused](bug-slower-replica-links-refuse-requests.md)
 - [Without an outage reserve, requests are late when a small cell loses nearly all of its sharers](bug-small-cell-sharer-loss.md)
 - [Phones that resume reading together get their buffered data above the cap](bug-stalled-readers-exceed-cap.md)
-- [A truncated FLV, WMV, Ogg, MXF or MPEG program stream can replace a complete one](bug-truncated-opaque-video-replaces.md)
-- [After a failover between origins, the cap cannot be raised during a match](bug-unreached-origin-blocks-cap-raise.md)
+- [Phones keep a taken-down clip while fans request other clips](bug-takedown-not-purged-under-load.md)
 - [A cache that is not verified within 2.8 s counts as intact](bug-unverified-cache-counts-as-intact.md)
-- [The origin sends every piece of a spread clip that an unfinished cache lacks](bug-warm-up-of-spread-clips.md)
-- [Watched clips exhaust the disk reserve, and later requests fail](bug-watched-clips-exhaust-disk-reserve.md)
+- [The origin sends the pieces of a tail clip that an unfinished cache lacks](bug-warm-up-of-tail-clips.md)
 
 ## Fixed
 
 - [Overlapping `add-cell` commands from two directories both succeeded, and added one cell](bug-add-cell-from-two-directories.md)
+- [After a restore, phones evicted the clips that the backup had not allocated](bug-adopted-layouts-have-no-pieces.md)
 - [The HTTP API confirmed a publication with one copy](bug-api-publication-with-one-copy.md)
 - [Audio in a video's container replaced a video](bug-audio-file-replaces-video.md)
 - [A replica that returned after minutes was ready without its phones](bug-backoff-outlasts-outage.md)
 - [A backup could stop every replica, and an interrupted restore left a half-written directory](bug-backup-stops-replicas.md)
 - [The last part of a batch committed earlier parts whose files no origin had](bug-batch-commits-lost-file.md)
 - [A batch was repeated only if its last part failed](bug-batch-retry-of-middle-part.md)
+- [A radio outage of 0.3 s sent a cell's top-up to the origin](bug-brief-radio-outage-uses-origin.md)
 - [An accepted request failed on the cache of another cluster](bug-cache-of-another-cluster.md)
 - [Requests were accepted under a cap that cannot send a piece](bug-cap-below-one-piece.md)
 - [Posters failed while one replica was paused](bug-catalog-read-failover.md)
+- [A change of the configuration overwrote the edits of an outdated file](bug-change-overwrites-outdated-edits.md)
 - [`check` passed a second above the origins' cap](bug-check-misses-second-over-cap.md)
 - [A backward step of the servers' clocks made the open requests late](bug-clock-step-delays-requests.md)
 - [After a restart with a clock that was corrected by hours, running phones were refused](bug-clock-step-outdates-epochs.md)
 - [After the servers' clocks were corrected backwards, every cell booked the whole origin](bug-clock-step-overbooks-origin.md)
 - [A request that ended at a takeover stayed open](bug-close-ignored-after-takeover.md)
 - [`phase closed` made phones evict pieces while accepted requests were open](bug-closed-match-evicts.md)
+- [`phase closed` between two matches ended a match](bug-closed-phase-ends-match.md)
 - [Two concurrent `add-cell` commands added one cell, and one failed without a cause](bug-concurrent-add-cell.md)
 - [After a restore without origins, a change of the configuration erases a lost `keys retire`](bug-config-change-erases-retirement.md)
 - [`config set` overwrote an uncommitted edit, and a timeout of `phase placement` misreported the phase](bug-config-set-overwrites-edit.md)
@@ -68,11 +71,14 @@ The testers' scripts that these files mention are not in the repository.
 - [The console's last event could deny that the phone shared](bug-consent-event-order.md)
 - [The console dropped errors of invalid commands although its parent read](bug-console-drops-errors.md)
 - [An MP4 file with cover art started only when its download ended](bug-cover-art-start.md)
+- [A cluster.toml with CRLF line endings counts as having another authority](bug-crlf-configuration-refused.md)
 - [A CSV row changed another clip than that of its exact ID](bug-csv-exact-id.md)
 - [Commands disagreed about the IDs of one CSV file](bug-csv-id-spellings.md)
 - [With mixed decimal marks, a weight of 4,000 became 4](bug-csv-mixed-decimal-marks.md)
 - [A CSV file with `7,39%` and `12.5` was rejected](bug-csv-percent-counts-as-digit.md)
+- [In `clip publish --csv`, a row with a stored clip's exact ID changed another clip](bug-csv-row-changes-published-file.md)
 - [A space before a quote misread a CSV row](bug-csv-space-before-quote.md)
+- [A piped MKV file that is cut during a long caption is accepted as a low rendition](bug-cut-captioned-low-rendition.md)
 - [A cut MKV or MPEG-TS file passed as one with a long last frame](bug-cut-media-counts-as-long-frame.md)
 - [A transport stream that was cut between packets replaced the complete version](bug-cut-transport-stream-replaces.md)
 - [A truncated WebM or MKV file without a segment size replaced the complete version](bug-cut-webm-replaces.md)
@@ -94,10 +100,15 @@ The testers' scripts that these files mention are not in the repository.
 - [Replicas that all started on empty directories displaced the real ones](bug-empty-cluster-displaces-state.md)
 - [An empty cluster beside used origins fixed its layouts before any phone had enrolled](bug-empty-cluster-freezes-layouts.md)
 - [Replicas whose files were at revision 0 began an empty cluster beside running origins](bug-empty-cluster-ignores-origins.md)
+- [An evicted copy could supply less than admission had counted on](bug-evicted-copy-supplies-less.md)
+- [An opt-out whose write had failed was not written again](bug-failed-opt-out-write-not-retried.md)
 - [A failed `clip publish` changed the weights of other clips](bug-failed-publication-changes-weights.md)
 - [A phone whose disk was briefly full lost its renewed token](bug-failed-write-not-repeated.md)
+- [A request that failed before its acceptance counted as late](bug-failure-before-acceptance-counts-as-late.md)
+- [A phone with a fast clock discarded its renewed token](bug-fast-clock-discards-renewal.md)
 - [One replica with a fast clock stopped a restored cluster, and froze the placement after the next restore](bug-fast-replica-stops-restore.md)
 - [A file that changed during `publish` was committed corrupt](bug-file-changed-after-check.md)
+- [Phones that could not reach the lease holder stored no new clip in a match](bug-fill-does-not-move-lease.md)
 - [An origin refused the fill of a phone that had lost pieces](bug-fill-grant-for-stale-record.md)
 - [A small cell refused requests for arrivals that could not come](bug-forecast-exceeds-phones.md)
 - [The API committed a foreign certificate authority](bug-foreign-authority-committed.md)
@@ -105,6 +116,8 @@ The testers' scripts that these files mention are not in the repository.
 - [A former planner postponed a request by 80 s](bug-former-planner-postpones.md)
 - [After a partition of the planner, requests that have ended count as open](bug-former-planner-reopens-requests.md)
 - [A forward step of the servers' clocks made the open requests late](bug-forward-clock-step-delays-requests.md)
+- [A sharer transmitted for up to 10 s after its data directory was deleted](bug-frames-after-directory-deletion.md)
+- [On a full disk, a lower quota freed no space](bug-full-disk-blocks-eviction.md)
 - [Requests were late without a fault when no relay buffer was free](bug-full-relay-buffers.md)
 - [A directory from a time of fast clocks displaced a later restore](bug-future-history-displaces-restore.md)
 - [After a brief clock fault, one old directory replaced two current ones](bug-future-term-history.md)
@@ -135,8 +148,13 @@ The testers' scripts that these files mention are not in the repository.
 - [The playlist parser lost audio and keys, and changed unchanged videos](bug-lenient-playlist-parser.md)
 - [A cut link between the origins stalled every change, also outside a match](bug-link-cut-stalls-rollout.md)
 - [An origin that returned during a match lowered the cap, or stopped a server](bug-live-merge-breaks-deadlines.md)
+- [An origin whose addition a restore has lost is ignored if it returns during a match](bug-live-merge-ignores-added-origin.md)
+- [An outdated origin that returns during a match revives a replaced cap](bug-live-merge-revives-replaced-cap.md)
+- [An origin that returns during a match stops a radio whose move a restore has lost](bug-live-merge-stops-moved-radio.md)
 - [No leader was elected after the replacement of the replica with the longest log](bug-log-floor-outlives-replica.md)
+- [A complete piped MKV file whose caption outlasts the video could not replace its source](bug-long-caption-looks-truncated.md)
 - [A cell that lost every frame fetched a new clip again and again](bug-lossy-cell-refetches-new-clip.md)
+- [After a restore without origins, a lost token that revokes another escapes the revocation of its issuer](bug-lost-caller-escapes-revocation.md)
 - [Origins that remembered a lost `add-cell` followed no later configuration](bug-lost-cell-blocks-rollouts.md)
 - [A phone that knew of a lost origin missed the next rotation](bug-lost-origin-locks-out-phone.md)
 - [With no origin running, accepted requests hung for one lost symbol](bug-lost-symbol-waits-for-origin.md)
@@ -144,8 +162,10 @@ The testers' scripts that these files mention are not in the repository.
 - [After an upgrade, an unchanged low rendition with a start offset was refused](bug-low-rendition-start-offset.md)
 - [The planner kept ordering a lying sender that all requesters had reported](bug-lying-sole-holder.md)
 - [A publication was confirmed although no origin had its file](bug-manifest-without-file.md)
+- [A merge during a match stops a radio that only phones can reach](bug-merge-stops-radio-behind-firewall.md)
 - [A part with a misspelled `batch_id` was committed at once](bug-misspelled-batch-id.md)
 - [A move stopped the last origin, which one replica could not reach](bug-move-of-unreached-server.md)
+- [A move stopped the only replica that phones reached](bug-move-stops-only-reachable-replica.md)
 - [A move stopped the only origin that phones reached](bug-move-stops-reached-origin.md)
 - [A move ended the majority while one link between replicas was down](bug-move-with-missing-link.md)
 - [Movers were late if only their old cell had completed copies](bug-mover-leaves-completed-copies.md)
@@ -157,9 +177,12 @@ The testers' scripts that these files mention are not in the repository.
 - [Multicast frames outlived a suspension](bug-multicast-frames-outlive-suspension.md)
 - [An idle phone and a running fill followed a network change late](bug-network-change-while-idle.md)
 - [After a restore, no highlight started with 5% of the demand](bug-new-clip-share-after-restore.md)
+- [A slow publication of a clip that is not in the catalog undoes a takedown](bug-new-publication-undoes-takedown.md)
 - [With `replicas_per_phone`, a phone that missed the moves of its replicas never connected](bug-offline-phone-ignores-other-replicas.md)
+- [Phones that returned from a network outage took the origin from a healthy cell](bug-offline-phones-take-origin.md)
 - [A directory that was moved back, or rolled back in place, voted at once](bug-old-directory-votes.md)
 - [An origin that had missed the upgrade counted as alive](bug-old-origin-counts-as-alive.md)
+- [One phone without the standby origin blocks the move of a crashed replica](bug-one-phone-blocks-replica-move.md)
 - [Moving the only replica started an empty cluster](bug-only-replica-move.md)
 - [An opt-out waited for the console's output, or for another thread's write](bug-opt-out-waits-for-output-or-disk.md)
 - [Origins never left a partitioned replica to read the catalog](bug-origin-catalog-failover.md)
@@ -180,27 +203,35 @@ The testers' scripts that these files mention are not in the repository.
 - [Admission counted on files that an origin had not verified](bug-origin-undetected-damage.md)
 - [Replicas that waited for an origin could not move one whose host was lost](bug-origin-wait-blocks-move.md)
 - [Another cell takes the origin capacity of suspended requests](bug-other-cell-takes-suspended-capacity.md)
+- [A phone that missed the start of the match stayed disconnected for up to a minute](bug-outage-before-match-delays-catalog.md)
+- [An editor whose cluster.toml predated the second origin committed a single copy](bug-outdated-config-commits-one-copy.md)
 - [An assignment for a quota that had been raised since evicted pieces](bug-outdated-quota-evicts.md)
 - [The overflow of a saturated bus can starve an uncached clip](bug-overflow-starves-uncached-clip.md)
 - [A batch beyond the catalog's limits was told to send its parts again](bug-oversized-batch-error.md)
+- [Packet loss on the phones' network blocks a higher cap](bug-packet-loss-blocks-cap-raise.md)
 - [An origin that was cut from the replicas kept the lease with its old cap and keys](bug-partitioned-origin-keeps-old-cap.md)
 - [After `peering off`, a takeover made most accepted requests late](bug-peering-off-takeover.md)
 - [After 8.5 minutes of stalled writes, the console ignored an opt-out](bug-periodic-saves-exhaust-pool.md)
 - [The reserves for one lossy receiver and one mover covered one request](bug-phone-with-several-requests.md)
+- [Phones keep a revision that a restore has lost](bug-phones-keep-lost-revision.md)
 - [Pins of different kinds counted one clip several times](bug-pin-kinds-count-twice.md)
 - [A pin outlasted a takedown that a publication followed](bug-pin-outlasts-takedown.md)
 - [Honest requests exhausted the planner's limits](bug-planner-limits-exhausted.md)
 - [A request's last piece waited in a playback fetch at a saturated origin](bug-playback-fetch-delays-rescue.md)
 - [A playlist without its extension was published alone, and its takedown removed other videos](bug-playlist-without-extension.md)
 - [Posters exceeded the quota](bug-posters-exceed-quota.md)
+- [The probe of the origins asks only the phones of one replica](bug-probe-asks-one-replica.md)
+- [The probe of other phones erases the failover that protects an origin](bug-probe-erases-failover.md)
 - [A shared cache could serve fills without a token](bug-public-fill-responses.md)
 - [A publication was confirmed with one copy](bug-publication-with-one-copy.md)
 - [`clip publish --csv` set the weight of another stored clip](bug-publish-csv-weights-other-clip.md)
 - [Placement over the radio took the disk space that is reserved for requests](bug-radio-fill-takes-reserved-space.md)
 - [The bus radio stayed dead after a network change](bug-radio-ignores-network-change.md)
 - [The radio followed no change after all replicas had moved](bug-radio-ignores-replica-moves.md)
+- [A tolerated radio stall, or one phone, excluded a healthy holder for 20 s](bug-radio-stall-excludes-holder.md)
 - [After a restore, a 1% larger quota lifts the limit on downloads](bug-raised-quota-lifts-download-limit.md)
 - [`readiness` counted the phones of earlier matches](bug-readiness-counts-departed-phones.md)
+- [`readiness` briefly counted no phone after `phase placement`](bug-readiness-counts-no-phone-after-match.md)
 - [`readiness` reported 89% of requests where the cell served 52%](bug-readiness-ignores-bus-loss.md)
 - [A refused `config add-cell` made a later one do nothing](bug-refused-add-cell-stays-pending.md)
 - [After a partition of a planner, an idle cell refuses repeated requests, and they stay open](bug-refused-request-stays-open.md)
@@ -210,18 +241,24 @@ The testers' scripts that these files mention are not in the repository.
 - [A takedown of an unknown clip gave unrelated publications a 503](bug-rejected-write-conflicts.md)
 - [After the removal of their commit counters, abandoned directories displaced a restore](bug-removed-counter-revives-directory.md)
 - [A phone that restarted during a second key rotation used a retired token](bug-renewed-token-ignored.md)
+- [`publish` of a directory reverted a replacement that was made during its upload](bug-repeated-check-reverts-replacement.md)
 - [An interrupted `keys rotate --discard-new-keys` could not be repeated](bug-repeated-discarding-rotation.md)
 - [A successor refuses repeated requests that the former planner has booked without sharers](bug-repeated-requests-refused.md)
 - [A second restore named the wrong takedowns](bug-repeated-restore-hides-takedowns.md)
 - [An interrupted and repeated `keys rotate` deleted the keys that it committed](bug-repeated-rotation-loses-keys.md)
 - [`status` still named a lost low rendition after its repetition](bug-repeated-update-stays-lost.md)
 - [Replicas on earlier copies of their directories served the old state while the origins were down](bug-replaced-directories-serve.md)
+- [Replacing an MPEG program stream first downloads the whole current version](bug-replacement-waits-for-download.md)
 - [Replays of one clip evicted the pin of another](bug-replays-evict-other-pins.md)
+- [A follower that lost only TCP to the leader kept its cells, which refused for 15 s](bug-replica-without-commits-keeps-cells.md)
 - [Running phones ignored a changed `replicas_per_phone`](bug-replicas-per-phone-not-followed.md)
 - [Publishing a lost clip again repaired nothing](bug-republication-repairs-nothing.md)
+- [A repeated publication stored a low rendition without its duration and segments](bug-republish-strips-low-segments.md)
 - [A restarted planner can release suspended phones' capacity in favour of phones that have left](bug-restart-releases-suspended-requests.md)
 - [After a takeover, the earlier requests of restarted apps made an idle venue refuse for 30 s](bug-restarted-apps-book-dead-requests.md)
+- [A restarted planner never retook its cell from a replica without phones](bug-restarted-planner-never-retakes-cell.md)
 - [After a move, a restore revived revoked tokens, or formed no cluster](bug-restore-after-move.md)
+- [A later restore applies a setting that a merge had omitted](bug-restore-applies-omitted-setting.md)
 - [After a restore as root, a plain restart needed every replica](bug-restore-as-root.md)
 - [After a restore of a backup without phones, a takedown changed the layouts of stored clips](bug-restore-changes-layouts.md)
 - [After a restore, phones that had enrolled since the backup deleted their caches](bug-restore-discards-caches.md)
@@ -230,11 +267,14 @@ The testers' scripts that these files mention are not in the repository.
 - [A restore did not name a publication that was confirmed just before the loss](bug-restore-misses-last-publication.md)
 - [A restore revived a revocation or a takedown that was confirmed just before the loss](bug-restore-misses-last-writes.md)
 - [A second restore reused content IDs and version numbers, and froze the phones' catalogs](bug-restore-reuses-identifiers.md)
+- [The restore of a backup without phones emptied the phones' caches](bug-restore-reverts-layouts.md)
 - [A backup from before `keys retire` made the retired tokens valid again](bug-restore-revives-retired-keys.md)
+- [After a restore, phones evicted the pieces of a raised quota](bug-restore-shrinks-phone-quota.md)
 - [A restore on a host with a fast clock could not be confirmed, and the next needed no confirmation](bug-restore-trusts-host-clock.md)
 - [A restore that adds a lost cell reverts the later configuration of stopped origins](bug-restored-cell-reverts-configuration.md)
 - [Commands did not wait for a resumed request](bug-resumed-request-not-awaited.md)
 - [Requests that return from a suspension use the reserve for a cell outage](bug-resumed-requests-spend-outage-reserve.md)
+- [A sharer that returned from a suspension transmitted after `peering off`](bug-resumed-sharer-transmits-after-peering-off.md)
 - [`keys retire` invalidated the token of running origins](bug-retire-invalidates-origin-token.md)
 - [`keys retire` invalidated the token of an origin that had not reached the replica](bug-retire-misses-silent-origin.md)
 - [A retired key still got acceptances renewed](bug-retired-key-renews.md)
@@ -249,6 +289,7 @@ The testers' scripts that these files mention are not in the repository.
 - [After a rollback that lost only placement records, running phones never reported again](bug-rollback-forgets-phones.md)
 - [A rollback revived a token that an origin listed as revoked](bug-rollback-revives-revocation.md)
 - [After a rollback of all replicas, the unconfirmed cluster gave phones the old catalog](bug-rollback-serves-phones.md)
+- [A rollout after a replica's crash loop made requests late](bug-rollout-after-crash-loop-is-late.md)
 - [In `placement`, a rollout without a replacement waited for an idle cluster, and refused nothing](bug-rollout-without-replacement-never-idle.md)
 - [After a restore as root, a directory that was moved back counted as current](bug-root-restore-resets-counter.md)
 - [A held-up rollout called a running server "down"](bug-running-server-called-down.md)
@@ -256,6 +297,7 @@ The testers' scripts that these files mention are not in the repository.
 - [A restore dropped a cell of its backup, after the restore of an earlier one](bug-second-restore-drops-cell.md)
 - [A restore dropped an origin of its backup, after the restore of an earlier one](bug-second-restore-drops-origin.md)
 - [A second restore did not name the changes of an origin that was down during the first](bug-second-restore-misses-origin.md)
+- [A second torn write of the index lost the whole cache](bug-second-torn-index-loses-cache.md)
 - [After an upgrade had been undone with its backup, the next one stopped the venue and named the opposite changes](bug-second-upgrade-shows-false-loss.md)
 - [Without a reboot, the upgrade after an undone one still stopped the venue](bug-second-upgrade-stops-venue.md)
 - [A wrong or malformed secrets file put a private key into the log](bug-secret-in-error-message.md)
@@ -263,9 +305,11 @@ The testers' scripts that these files mention are not in the repository.
 - [`clip segment` undid another editor's low rendition](bug-segment-reverts-low-rendition.md)
 - [The merge of single settings reverted confirmed ones, and broke the way back to 0.3.0](bug-setting-merge-reverts-settings.md)
 - [A share was shown as 100.0% although requests had failed](bug-share-rounded-to-all.md)
+- [On a shared multicast medium, frames left seconds after an opt-out](bug-shared-medium-frames-after-opt-out.md)
 - [Configuration and sidecar files were published, and a transport stream was not](bug-sidecar-files.md)
 - [An origin that reached no replica kept admission paused](bug-silent-origin-holds-rollout.md)
 - [Suspended requests lost their capacity after 6 s, and took it from others on their return](bug-silent-requests-lose-capacity.md)
+- [Admission attributed a silent phone's requests to the next phone in its slot](bug-silent-requests-share-phone-slots.md)
 - [An error text without a line break replaced an AVI clip](bug-single-line-replaces-unread-video.md)
 - [Cache hits on slow disks took unreserved capacity, so other phones were late](bug-slow-cache-hits-take-unbooked-capacity.md)
 - [A replica sheds originals for 10 s after a CPU shortage](bug-slow-end-of-shedding.md)
@@ -279,6 +323,7 @@ The testers' scripts that these files mention are not in the repository.
 - [A replica's slow link blocked every takeover that phones asked for](bug-slow-standby-blocks-takeover.md)
 - [A venue of under 20 cells tolerated the loss of no cell's radio or sharers](bug-small-venue-outage-default.md)
 - [A new read got a replaced or taken-down version](bug-stale-gateway-reads.md)
+- [`/clips/{id}` served another clip while the listing lagged](bug-stale-listing-serves-other-clip.md)
 - [A discarded restore hid a lost takedown that one origin had missed](bug-stale-record-hides-takedown.md)
 - [A restarted phone took its assignment and its catalog from a stale replica](bug-stale-replica-rolls-back-phone.md)
 - [A new planner gave away the capacity of a stalled phone's request](bug-stall-at-takeover.md)
@@ -291,6 +336,7 @@ The testers' scripts that these files mention are not in the repository.
 - [A replica that was cut from the phones only takes over a cell without its sharers](bug-standby-cut-from-phones.md)
 - [After its partition had ended, a replica took a cell whose sharers it could not reach](bug-standby-without-phones.md)
 - [A replica that its machine starved of CPU kept its cells, and their requests were late](bug-starved-replica-keeps-cells.md)
+- [`status` showed a healthy cluster that could not commit](bug-status-healthy-without-commits.md)
 - [MPEG-TS files with one picture, or with VC-2 video, could not replace a video](bug-still-transport-stream-refused.md)
 - [A fill that a match had stopped did not continue at `phase placement`](bug-stopped-fill-not-resumed.md)
 - [A brief suspension postponed a request by up to 80 s](bug-suspended-request-postponed.md)
@@ -298,6 +344,7 @@ The testers' scripts that these files mention are not in the repository.
 - [A taken-down ID that ends with an extension names another clip](bug-taken-down-id-with-extension.md)
 - [After a takeover, the requests of killed apps make an idle venue refuse for 30 s](bug-takeover-books-dead-requests.md)
 - [A takeover ends the reservation for suspended requests](bug-takeover-forgets-suspended-requests.md)
+- [A new planner fetched a new clip from the origin again](bug-takeover-refetches-top-up.md)
 - [A takeover released the capacity of suspended phones that had once reconnected](bug-takeover-releases-reconnected-phones.md)
 - [Phones that receive nothing could keep a new clip from the whole cell](bug-test-piece-blocks-placement.md)
 - [An HTML page replaced an AVI clip](bug-text-replaces-unread-video.md)
@@ -309,9 +356,12 @@ The testers' scripts that these files mention are not in the repository.
 - [A seek in an MPEG-TS clip hung, or played from up to 22 s later](bug-transport-stream-seek.md)
 - [A truncated AVI file replaced a complete one](bug-truncated-avi-replaces.md)
 - [Truncated CMAF, MP3, AC-3 and AAC segments replaced a complete HLS video](bug-truncated-cmaf-and-audio-segments.md)
+- [A truncated FLV, WMV, Ogg, MXF or MPEG program stream replaced a complete one](bug-truncated-opaque-video-replaces.md)
 - [An invalid write was committed and exhausted the replicas' memory, and an accepted duration aborted phones](bug-unbounded-write.md)
+- [The planner kept ordering a clip's only holder, whose frames reached nobody](bug-unheard-sender-keeps-orders.md)
 - [An unknown ID with a dot changed another clip](bug-unknown-id-changes-other-clip.md)
 - [A revocation or a retirement took an unreachable origin for a stopped one](bug-unreachable-server-counts-as-stopped.md)
+- [After a failover between origins, the cap cannot be raised during a match](bug-unreached-origin-blocks-cap-raise.md)
 - [A request that no planner could renew stayed open for ever](bug-unrenewable-request-hangs.md)
 - [In `placement`, a change that needs an idle cluster refused no request, and timed out](bug-unsafe-change-starves.md)
 - [A clip that an idle bus cannot stream was always refused](bug-unstreamable-clip-always-refused.md)
@@ -320,8 +370,11 @@ The testers' scripts that these files mention are not in the repository.
 - [Requests were late on a bus with a configured loss of 80%](bug-very-lossy-bus.md)
 - [Plain viewing evicted the copies on which admission had counted](bug-viewing-evicts-requested-copies.md)
 - [A warm-up in a lightly loaded venue cost the origin 15.5 copies](bug-warm-up-of-light-venue.md)
+- [The origin sent every piece of a spread clip that an unfinished cache lacked](bug-warm-up-of-spread-clips.md)
+- [Watched clips exhausted the disk reserve, and later requests failed](bug-watched-clips-exhaust-disk-reserve.md)
 - [A new write hid the loss of a takedown or a revocation](bug-write-masks-lost-writes.md)
 - [The response to a publication described a later state](bug-write-response-from-later-state.md)
 - [`clip replace`, or a retried write, undid a confirmed takedown](bug-write-undoes-takedown.md)
 - [An unfinished copy of an MP4 file replaced the complete version](bug-zero-filled-mp4-replaces.md)
 - [An unfinished copy of a ProRes or MJPEG file replaced the complete version](bug-zero-filled-prores-replaces.md)
+- [An MP4, MPEG-TS or AVI file with a zeroed middle replaced the complete version](bug-zeroed-middle-replaces.md)
