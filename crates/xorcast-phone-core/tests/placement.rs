@@ -8,8 +8,9 @@ use xorcast_phone_core::placement::{DownloadBatch, Placement, PlacementConfig, P
 use xorcast_phone_core::{Buffer, MemoryBuffer};
 use xorcast_placement::{count_cache_bytes, list_pieces};
 use xorcast_proto::{
-    Assignment, AssignmentEntry, CellId, ContentId, CoordinatorMessage, FillCommand, FillGrant, FillReport, Geometry,
-    Holding, Layout, PhoneId, PhoneMessage, PieceIndex, ReplicaIndex, Role, Signed, SubsetFamily, Timestamp,
+    Assignment, AssignmentEntry, CellId, ContentId, CoordinatorMessage, FillCommand, FillGrant, FillReport,
+    FrameHeader, Geometry, Holding, Layout, PhoneId, PhoneMessage, PieceIndex, ReplicaIndex, Role, RoundTag, Signed,
+    SubsetFamily, Term, Timestamp,
 };
 use xorcast_radio_core::RadioEvent;
 
@@ -608,4 +609,29 @@ fn repeated_radio_outages_do_not_prevent_the_fill_of_a_cell_without_sharers() {
         model.set_radio_link(false);
     }
     assert!(model.download.is_some());
+}
+
+/// The phone ignores an excluded sender under every planner, and a new planner has not received the earlier demands.
+#[test]
+fn every_demand_names_the_excluded_senders() {
+    let (mut model, content, sender) = (Model::start_radio_outage(), ContentId(3), PhoneId(7));
+    model.set_radio_link(true);
+    model.placement.handle_message(model.now, ReplicaIndex(0), CoordinatorMessage::Fill(FillCommand::Poll(content)));
+    for piece in list_prefix(content, 20) {
+        for stripe in 0..GEOMETRY.stripe_count {
+            let (mut frame, terms) = (Vec::new(), [Term { content, piece }].into_iter().collect());
+            FrameHeader { round: RoundTag(1), stripe, terms }.write_to(&mut frame);
+            frame.extend([0; GEOMETRY.symbol_bytes as usize]);
+            model.placement.handle_radio_event(RadioEvent::Frame { sender, frame: &frame });
+        }
+    }
+    model.placement.poll_outputs(model.now, &mut Vec::new());
+    model.placement.finish_store(model.now, 0, &list_prefix(content, 20), false);
+    for demand_index in 0..3 {
+        model.requests.clear();
+        model.poll_phone();
+        let demand = PhoneMessage::Fill(FillReport::Demand { contents: vec![content], wrong_senders: vec![sender] });
+        assert!(model.requests.contains(&(ReplicaIndex(1), demand)), "demand {demand_index}: {:?}", model.requests);
+        model.now += Duration::from_secs(40);
+    }
 }

@@ -19,7 +19,7 @@ pub const MAX_COLLECTIONS: usize = 8;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FillReport {
     /// To every replica: the phone lacks assigned pieces of `contents`, and may store them. It replaces the last one.
-    /// Since then, frames of `wrong_senders` have given pieces that do not match the origin's hashes.
+    /// The phone ignores `wrong_senders`, whose frames have given pieces that do not match the origin's hashes.
     Demand { contents: Vec<ContentId>, wrong_senders: Vec<PhoneId> },
     /// Answers [`FillCommand::Poll`]. The phone's radio is subscribed to `pieces`.
     Missing { content: ContentId, pieces: Vec<PieceIndex> },

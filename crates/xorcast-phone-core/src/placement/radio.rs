@@ -47,8 +47,8 @@ pub(super) struct RadioFill {
     collections: Vec<Collection>,
     /// The version that the driver is storing.
     stored_content: Option<ContentId>,
+    /// Every demand names them, because the planner may have changed since the previous one.
     excluded_senders: Vec<PhoneId>,
-    unreported_senders: Vec<PhoneId>,
     /// The planner's copy of the demand may lack a version, or the phone may no longer store.
     pub has_demand_changed: bool,
     /// Present while the last demand that was sent is not empty.
@@ -174,7 +174,6 @@ impl Placement {
         for sender in wrong_pieces.iter().filter_map(|&piece| radio.collections[index].discard_piece(piece)) {
             if !radio.excluded_senders.contains(&sender) {
                 radio.excluded_senders.push(sender);
-                radio.unreported_senders.push(sender);
             }
         }
         radio.excluded_senders.drain(..radio.excluded_senders.len().saturating_sub(MAX_EXCLUDED_SENDERS));
@@ -215,7 +214,7 @@ impl Placement {
         radio.repeat_count = if has_changed { 0 } else { (radio.repeat_count + 1).min(MAX_DOUBLING_COUNT) };
         let repeat_at = (!contents.is_empty()).then_some(now + FILL_DEMAND_INTERVAL * (1 << radio.repeat_count));
         if std::mem::replace(&mut radio.repeat_demand_at, repeat_at).or(repeat_at).is_some() {
-            let wrong_senders = std::mem::take(&mut radio.unreported_senders);
+            let wrong_senders = radio.excluded_senders.clone();
             let message = PhoneMessage::Fill(FillReport::Demand { contents, wrong_senders });
             let replicas = self.exchange.list_connected_replicas();
             outputs.extend(replicas.iter().map(|&replica| PlacementOutput::Send { replica, message: message.clone() }));
