@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use xorcast_coding::get_stripe_range;
-use xorcast_proto::{ContentId, Manifest, PieceIndex, PieceMap, Signed};
+use xorcast_proto::{ContentId, Manifest, PieceIndex, PieceMap, Signed, Timestamp};
 
 use crate::Buffer;
 use crate::codeword::Codeword;
@@ -27,13 +27,25 @@ pub(crate) struct OfferedClip {
     /// The piece count to encode once the phone shares.
     pub pending_piece_count: Option<u32>,
     pub is_encoding: bool,
+    /// The time of the last completion or order.
+    pub last_used_at: Timestamp,
 }
 
 impl OfferedClip {
     pub fn new(content: ContentId, manifest: Arc<Signed<Manifest>>, clip: Arc<dyn Buffer>) -> Self {
         let (map, codewords) = (manifest.payload.build_piece_map(), Codeword::list_all(&manifest.payload, &clip));
         let recovery = Vec::new();
-        Self { content, manifest, clip, map, codewords, recovery, pending_piece_count: None, is_encoding: false }
+        Self {
+            content,
+            manifest,
+            clip,
+            map,
+            codewords,
+            recovery,
+            pending_piece_count: None,
+            is_encoding: false,
+            last_used_at: Timestamp(0),
+        }
     }
 
     pub fn count_pieces(&self) -> u32 {

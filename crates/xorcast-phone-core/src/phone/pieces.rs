@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use xorcast_proto::{
     ClipOffer, ContentId, FILL_RELAY_PIECES, FillReport, MAX_OFFERS_PER_PHONE, Manifest, Order, PhoneMessage,
@@ -63,13 +64,15 @@ impl RetainedPieces {
         self.evicted_clips.iter().map(|evicted| evicted.expires_at).chain(store_timeout).min()
     }
 
-    /// Keeps the evicted clips that `order` names until `expires_at`.
-    pub fn renew_evicted_clips(&mut self, order: &Order, expires_at: Timestamp) {
-        for evicted in &mut self.evicted_clips {
-            let mut terms = order.transmissions.iter().flat_map(|transmission| &transmission.terms);
-            if terms.any(|term| term.content == evicted.offer.content) {
-                evicted.expires_at = expires_at;
-            }
+    /// Records the use of the clips that `order` names. The evicted ones expire `deadline` after `now`.
+    pub fn record_order(&mut self, now: Timestamp, order: &Order, deadline: Duration) {
+        let terms = order.transmissions.iter().flat_map(|transmission| &transmission.terms);
+        let is_ordered = |offer: &OfferedClip| terms.clone().any(|term| term.content == offer.content);
+        for evicted in self.evicted_clips.iter_mut().filter(|evicted| is_ordered(&evicted.offer)) {
+            evicted.expires_at = now + deadline;
+        }
+        for offer in self.offered_clips.iter_mut().filter(|offer| is_ordered(offer)) {
+            offer.last_used_at = now;
         }
     }
 
@@ -89,7 +92,8 @@ impl RetainedPieces {
         };
         let reclaimable_indexes =
             (0..self.offered_clips.len()).filter(|&index| self.offered_clips[index].is_reclaimable());
-        let offer_index = reclaimable_indexes.min_by_key(count_uncached_percent);
+        let offer_index = reclaimable_indexes
+            .min_by_key(|index| (count_uncached_percent(index), self.offered_clips[*index].last_used_at));
         let has_stored_recovery =
             |offer: &&mut OfferedClip| offer.recovery.iter().any(|recovery| recovery.buffer.occupies_storage());
         let is_stored = |retained: &mut RetainedStore| retained.stores.iter().any(SymbolStore::occupies_storage);
@@ -288,6 +292,7 @@ impl Phone {
             .filter(|offer| Arc::ptr_eq(&offer.clip, &clip))
             .unwrap_or_else(|| OfferedClip::new(content, manifest, clip));
         offer.pending_piece_count = (piece_count > offer.count_pieces() && !offer.is_encoding).then_some(piece_count);
+        offer.last_used_at = now;
         offered_clips.push(offer);
         let evicted_offers = evict_excess(offered_clips, |offer| offer.manifest.payload.source_piece_count);
         let has_evicted = !evicted_offers.is_empty();

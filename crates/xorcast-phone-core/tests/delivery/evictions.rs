@@ -175,3 +175,14 @@ fn full_disk_deletes_the_copy_of_a_cached_clip_first() {
 fn full_disk_keeps_an_ordered_copy_among_uncached_ones() {
     assert!(can_send_ordered_clip_on_full_disk(0), "known bug: a full disk deletes an ordered copy");
 }
+
+#[test]
+fn full_disk_deletes_the_least_recently_used_of_equally_cached_copies() {
+    let mut fixture = create_sharer_with_space(4);
+    let clips = [0, 1, 2].map(|content| complete_clip(&mut fixture, content, 100));
+    fixture.advance_time(MICROSECOND);
+    assert!(can_send_clip(&mut fixture, &clips[0]));
+    fixture.log = OutputLog::default();
+    fixture.start_download(3, &Clip::with_geometry(3, 200, SMALL_GEOMETRY, None));
+    assert_eq!(clips.map(|clip| can_send_clip(&mut fixture, &clip)), [true, false, true]);
+}
