@@ -143,7 +143,7 @@ async fn start_outdated_origin_beside_moved_radio(origin_mbit_s: u32) {
     let script = r#"
         publish_clip goal; xorcast backup venue.backup
         xorcast config set origin_mbit_s=$cap; stop_process ${pids[origin-1]}
-        xorcast config move radio 0 127.0.0.2; stop_process ${pids[origin-0]}
+        xorcast config move radio 0 127.0.0.2; stop_process ${pids[origin-0]}; wait ${pids[radio-0]}
         xorcast radio & radio_pid=$!
         restore_cluster 0 venue.backup; confirm_restore live; kill -0 $radio_pid; start_server origin-1
         wait_until "xorcast config pull && grep '^revision = [1-9]' cluster.toml"
