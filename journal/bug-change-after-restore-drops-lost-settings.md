@@ -16,4 +16,5 @@ That has not been built: it changes the ranking on which the origins' files and 
 
 **Workaround.** Start an origin before the first change, or repeat the lost changes.
 
-**Test.** `operations::lost_operations::change_after_a_restore_keeps_the_move_and_the_setting_that_a_stopped_origin_remembers` is expected to fail.
+**Test.** `operations::lost_operations::change_after_a_restore_keeps_the_setting_that_a_stopped_origin_remembers` and
+`change_after_a_restore_keeps_the_move_that_a_stopped_origin_remembers` are expected to fail.

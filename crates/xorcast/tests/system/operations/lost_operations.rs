@@ -203,13 +203,10 @@ async fn restore_that_adds_a_lost_cell_keeps_the_later_configuration_of_stopped_
     assert!(is_kept, "known bug: a restore that adds a lost cell reverts the origins' configuration: {output}");
 }
 
-/// See journal/bug-change-after-restore-drops-lost-settings.md.
+/// Origin 0 remembers its move and two settings, and returns after a restore and a change of one of those settings.
 #[cfg(target_os = "linux")]
-#[tokio::test]
-#[should_panic(expected = "known bug: a change after a restore drops lost settings (status 1)")]
-async fn change_after_a_restore_keeps_the_move_and_the_setting_that_a_stopped_origin_remembers() {
-    run_restore_script(
-        r#"
+async fn run_checks_after_superseded_changes(checks: &str) {
+    let setup = r#"
         publish_clip goal; xorcast backup venue.backup
         move_server origin 0; xorcast config set bus_mbit_s=2000 origin_mbit_s=13000
         for index in 0 1; do stop_process ${pids[origin-$index]}; done
@@ -217,10 +214,36 @@ async fn change_after_a_restore_keeps_the_move_and_the_setting_that_a_stopped_or
         xorcast config pull; xorcast config set origin_mbit_s=12000
         start_server origin-0; wait_until "! kill -0 ${pids[origin-0]} || xorcast status | grep -E 'Origins: +1 of 2'"
         xorcast config pull
-        grep -x 'bus_mbit_s = 2000.0' cluster.toml || { echo "known bug: a change after a restore drops lost settings (status $?)"; false; }
         grep -x 'origin_mbit_s = 12000.0' cluster.toml
+    "#;
+    let final_checks = r#"
         wait_until "cmp cluster.toml hosts/origin-0/origin-0/latest-cluster.toml"
-        grep 'http_address = "127.0.0.2:' cluster.toml; kill -0 ${pids[origin-0]}
+        kill -0 ${pids[origin-0]}
+    "#;
+    run_restore_script(&[setup, checks, final_checks].concat()).await;
+}
+
+/// See journal/bug-change-after-restore-drops-lost-settings.md.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+#[should_panic(expected = "known bug: a change after a restore drops lost settings (status 1)")]
+async fn change_after_a_restore_keeps_the_setting_that_a_stopped_origin_remembers() {
+    run_checks_after_superseded_changes(
+        r#"
+        grep -x 'bus_mbit_s = 2000.0' cluster.toml || { echo "known bug: a change after a restore drops lost settings (status $?)"; false; }
+        "#,
+    )
+    .await;
+}
+
+/// See journal/bug-change-after-restore-drops-lost-settings.md.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+#[should_panic(expected = "known bug: a change after a restore drops a lost move (status 1)")]
+async fn change_after_a_restore_keeps_the_move_that_a_stopped_origin_remembers() {
+    run_checks_after_superseded_changes(
+        r#"
+        grep 'http_address = "127.0.0.2:' cluster.toml || { echo "known bug: a change after a restore drops a lost move (status $?)"; false; }
         "#,
     )
     .await;
