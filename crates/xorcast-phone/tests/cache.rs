@@ -260,7 +260,9 @@ fn eviction_that_enlarges_the_index_works_on_a_full_disk() {
     let mount_point = tempdir().unwrap();
     let script = r#"mount -t tmpfs -o size=1m tmpfs "$0"; cd "$0"; echo; exec cat"#;
     let mut command = Command::new("unshare");
-    command.args(["--map-root-user", "--mount", "sh", "-ec", script]).arg(mount_point.path());
+    // Root needs no user namespace, which a container can forbid.
+    command.args((!rustix::process::geteuid().is_root()).then_some("--map-root-user"));
+    command.args(["--mount", "sh", "-ec", script]).arg(mount_point.path());
     let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
     child.stdout.as_mut().unwrap().read_exact(&mut [0]).expect("the tmpfs is mounted");
     let directory = Path::new("/proc").join(child.id().to_string()).join("cwd");
