@@ -1,6 +1,7 @@
 //! A replica whose disk stalls counts as failed.
 
-use super::run_cluster_script;
+use super::{FUNCTIONS, run_cluster_script};
+use crate::shell::{assign_free_ports, run_script};
 
 /// A preloaded library blocks a replica's flushes while its file `$STALL_FILE` exists.
 async fn run_script_with_stallable_disks(script: &str) {
@@ -63,6 +64,25 @@ async fn status_fails_while_two_stalled_disks_prevent_every_commit() {
         "#,
     )
     .await;
+}
+
+/// No follower answers this leader. The idle period exceeds the coordinator's `COMMIT_STALL_TIMEOUT` of 5 s.
+/// No origin runs, because the cluster is not idle with one.
+#[tokio::test]
+async fn single_idle_replica_reports_no_commit_stall() {
+    let (_permit, directory) = (crate::acquire_cluster_permit().await, tempfile::tempdir().unwrap());
+    run_script(directory.path(), "xorcast init --cells 1 --coordinators 127.0.0.1 --origins 127.0.0.1");
+    assign_free_ports(directory.path());
+    let script = r#"
+        start_replica 0; wait_for_replica 0
+        for poll_index in {1..9}; do
+            sleep 1
+            xorcast status > status.txt
+            if grep 'for a commit' status.txt; then false; fi
+        done
+        kill $(jobs -pr); wait
+    "#;
+    run_script(directory.path(), &format!("{FUNCTIONS}\n{script}"));
 }
 
 /// A preloaded library blocks the flush of a server's configuration while the file `stall` exists.
