@@ -60,3 +60,33 @@ fn two_requests_of_one_phone_exclude_no_holder() {
         }
     }
 }
+
+/// Open bug: journal/bug-unheard-sender-keeps-orders.md.
+#[test]
+#[should_panic(expected = "served_count=")]
+fn unheard_holder_makes_no_request_late_after_its_exclusions_end() {
+    for (requester_count, seed) in [10, 14, 17].into_iter().flat_map(|count| (0..8).map(move |seed| (count, seed))) {
+        let parameters = VenueParameters {
+            phones_per_cell: 18,
+            typical_quota_bytes: 0,
+            forecast_refusal_share: 0.0,
+            bus_mbit_s: 8.0,
+            bus_loss: 0.05,
+            origin_mbit_s: 1.5,
+            tolerated_moving_share: 0.0,
+            ..create_reference_parameters()
+        };
+        let mut cell = MockCell::new(parameters, Default::default(), 1, PIECE_COUNT, seed);
+        assert!(cell.request_clip(PhoneId(0), ContentId(0)));
+        cell.run_for(20.0, 0.0);
+        assert!((1..=requester_count).all(|phone| cell.request_clip(PhoneId(phone), ContentId(0))));
+        (cell.phones[0].drops_sent_frames, cell.origin_piece_count) = (true, 0);
+        cell.run_for(20.0, 0.0);
+        let served_count = cell.finished[1..].iter().filter(|download| download.is_served()).count() as u64;
+        let copy_count = cell.origin_piece_count as f64 / f64::from(PIECE_COUNT);
+        assert!(
+            served_count == requester_count,
+            "seed {seed}: served_count={served_count} of {requester_count}, copy_count={copy_count}"
+        );
+    }
+}
