@@ -13,7 +13,7 @@ in several cells. The origin then had work that no admission had booked. Neither
 and those now [delete what is in their way](bug-watched-clips-exhaust-disk-reserve.md). A `Status` still lists at most 64 evicted clips, so a phone that
 evicts more files within one deadline [deletes the smallest early](bug-many-evictions-delete-early.md).
 
-**Cost.** One byte per offer, in protocol version 4. For one deadline, a sharer's evicted clips take as much space as the clips that it has completed in that time.
+**Cost.** One byte per offer, in protocol version 4. The evicted clips [exceeded the storage limit](bug-evicted-clips-exceed-limits.md) until a later fix.
 
 **Tests.** `evictions::evicted_clip_outlasts_a_burst_of_completions` and `evictions::evicted_clip_sends_its_recovery_pieces` in xorcast-phone-core, and
 `admission_books_the_loss_of_evicted_copies_although_they_have_recovery_pieces` in xorcast-planner, failed without the fix. It has not been run on real processes.

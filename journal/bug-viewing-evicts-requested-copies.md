@@ -12,6 +12,6 @@ of such a copy, so the sharer-loss scenario books the requests that are accepted
 Evicting the least recently sent clip would not suffice, because the eviction can precede the first order.
 
 **Cost.** A sharer frees the space 20 s later, and its worst case grows by 8.5 typical clips. A `Status` lists up to 128 offers instead of 64.
-[A later fix](bug-evicted-copy-supplies-less.md) keeps the recovery pieces too, and has no byte limit.
+[A later fix](bug-evicted-copy-supplies-less.md) keeps the recovery pieces too.
 
 **Tests.** The four plain tests of `evictions` in xorcast-phone-core failed without the fix.

@@ -252,3 +252,22 @@ fn order_that_has_waited_during_a_short_suspension_is_declined() {
     let is_executed = is_order_executed(&mut fixture, &clip, EPOCH, 1);
     assert!(!is_executed, "known bug: an order from before the suspension was executed");
 }
+
+/// journal/bug-evicted-clips-exceed-limits.md
+#[test]
+fn burst_of_completions_keeps_the_earlier_clips_within_twice_the_size_limit() {
+    let geometry = Geometry { symbol_bytes: 2, stripe_count: 1 };
+    let mut fixture = Fixture::with_geometry(geometry);
+    let complete_and_list_offers = |fixture: &mut Fixture, content: u32| {
+        let clip = Clip::with_geometry(content, 2 * TYPICAL_SOURCE_PIECES, geometry, None);
+        fixture.start_download(content.into(), &clip);
+        fixture.deliver_pieces(PEER, &clip, 0..TYPICAL_SOURCE_PIECES as PieceIndex);
+        fixture.verify_completion(content.into(), &clip);
+        Vec::from_iter(fixture.phone.get_status().offers.iter().map(|offer| offer.content.0))
+    };
+    for content in 0..18 {
+        assert_eq!(complete_and_list_offers(&mut fixture, content), Vec::from_iter(0..=content.min(15)));
+    }
+    fixture.advance_time(DEADLINE);
+    assert_eq!(complete_and_list_offers(&mut fixture, 18), Vec::from_iter((8..16).chain([18])));
+}
