@@ -12,7 +12,7 @@ State: fixed
 
 Restarts do not have this condition. A suspended phone does not reconnect to the replicas that have restarted, so it could stall the last one, and a restarted replica [retakes its cell](bug-restarted-planner-never-retakes-cell.md).
 
-**Limits.** Counts do not identify phones, so up to half of a cell can still lose their only replica. A cut connection counts until the replica closes it, after about 12 s. Equal counts cannot be required, because the samples are not simultaneous and phones come and go.
+**Limits.** Counts do not identify phones, so up to half of a cell can still lose their only replica. A cut connection counts until the replica closes it, which [can take over 30 s](bug-move-counts-dead-connections.md). Equal counts cannot be required, because the samples are not simultaneous and phones come and go.
 
 **Cost.** A move in `live` waits while most of a cell's phones have not reconnected to any other replica.
 

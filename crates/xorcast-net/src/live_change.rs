@@ -371,4 +371,32 @@ mod tests {
         let condition = find_move_condition(&create_failover_survey("NN NNN", 150, 0), 1, true);
         assert_ne!(condition, ChangeCondition::None, "the move relies on origin 0");
     }
+
+    /// Returns the condition of a move of replica 1 in the phase live, if phones connect to replicas 0 and 1.
+    fn find_replica_move_condition(connection_counts: [u8; 2]) -> ChangeCondition {
+        let (config, mut survey) = create_survey("NN NNN");
+        let current = ClusterConfig { replicas_per_phone: Some(2), ..config };
+        for (sample, connection_count) in survey.replicas.0.iter_mut().zip(connection_counts) {
+            sample.as_mut().unwrap().report.cell_phone_counts = vec![connection_count.into()];
+        }
+        let mut next = current.clone();
+        next.coordinators[1].phone_address = next.radios[0].address.clone();
+        survey.find_change_condition(&current, &next, true)
+    }
+
+    /// journal/bug-move-counts-dead-connections.md: the counts 30 s after all 8 phones were cut from replica 0.
+    #[test]
+    #[should_panic(expected = "known bug: dead connections permit the move")]
+    fn replica_with_only_dead_connections_is_no_replacement_for_a_move() {
+        let condition = find_replica_move_condition([5, 8]);
+        assert_ne!(condition, ChangeCondition::None, "known bug: dead connections permit the move");
+    }
+
+    /// journal/bug-suspended-phones-block-move.md: 5 of 8 apps were suspended when replica 0 restarted.
+    #[test]
+    #[should_panic(expected = "known bug: suspended phones block the move")]
+    fn replica_with_every_running_phone_is_a_replacement_for_a_move() {
+        let condition = find_replica_move_condition([3, 8]);
+        assert_eq!(condition, ChangeCondition::None, "known bug: suspended phones block the move");
+    }
 }

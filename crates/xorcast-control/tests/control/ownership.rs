@@ -564,3 +564,16 @@ fn requests_to_a_restarted_planner_replace_only_a_planner_that_lacks_phones() {
         assert_eq!(cluster.list_planners(0), [expected_planner], "{reached_count} phones reach replica 0");
     }
 }
+
+/// See journal/bug-single-requests-cause-no-retake.md.
+#[test]
+#[should_panic(expected = "known bug: single requests cause no takeover")]
+fn single_requests_to_a_restarted_planner_replace_a_planner_that_lacks_phones() {
+    let mut cluster = restart_only_reachable_planner(2);
+    for phone in 0..PHONES_PER_CELL - 2 {
+        cluster.phones[phone].epoch = Some(Epoch { counter: 1, replica: ReplicaIndex(1) });
+        cluster.send_request(phone, 1, "clip-20");
+        cluster.advance_ms(2000);
+    }
+    assert_eq!(cluster.list_planners(0), [1], "known bug: single requests cause no takeover");
+}

@@ -317,3 +317,36 @@ fn clips_that_a_backup_has_not_allocated_keep_their_pieces() {
     assert_eq!(state.apply(&state.compute_allocation(&parameters)), xorcast_control::Response::Done);
     assert_eq!(state.get_allocation().clips, lost_state.get_allocation().clips);
 }
+
+/// See journal/bug-restore-adopts-layouts-of-lost-catalog.md.
+#[test]
+#[should_panic(expected = "known bug: the adopted layouts do not suit the restored catalog")]
+fn clips_that_a_lost_publication_displaced_get_their_allocation_back() {
+    let parameters = xorcast_proto::VenueParameters {
+        phones_per_cell: 10,
+        typical_quota_bytes: 18_000_000,
+        ..xorcast_proto::VenueParameters::reference(50)
+    };
+    let create_clip = |index, weight| create_publication(&format!("clip-{index}"), index, Some(weight));
+    let mut backup = VenueState::default();
+    apply_write(&mut backup, Command::Publish((1..=33).map(|index| create_clip(index, 1.0)).collect()));
+    backup.apply(&backup.compute_allocation(&parameters));
+    let mut lost_state = backup.clone();
+    apply_write(&mut lost_state, Command::Publish((34..=73).map(|index| create_clip(index, 50.0)).collect()));
+    lost_state.apply(&lost_state.compute_allocation(&parameters));
+    lost_state.apply(&Command::Enrol {
+        phone: xorcast_proto::PhoneId(1),
+        ticket_cell: xorcast_proto::CellId(0),
+        quota_bytes: parameters.typical_quota_bytes,
+        options: Default::default(),
+    });
+    let mut state = restore_state(&backup, 1, &[]);
+    state.apply(&Command::AdoptLayouts(lost_state.list_frozen_layouts().collect()));
+    state.apply(&state.compute_allocation(&parameters));
+    assert_eq!(
+        state.get_allocation().clips[0],
+        backup.get_allocation().clips[0],
+        "known bug: the adopted layouts do not suit the restored catalog; the lost one had {:?}",
+        lost_state.get_allocation().clips[0]
+    );
+}

@@ -410,3 +410,23 @@ fn failover_is_later_than_the_last_contact_only_of_an_origin_that_phones_cannot_
         assert_eq!(first.reached_at.unwrap() >= second.failed_over_at.unwrap(), has_connected_phone);
     }
 }
+
+/// See journal/bug-fill-hides-origin-failover.md.
+#[test]
+#[should_panic(expected = "known bug: a fill has moved the lease without a failover record")]
+fn fill_that_moves_the_lease_records_a_failover() {
+    let mut cluster = Venue::new(2, 1).cluster;
+    let phone = xorcast_proto::PhoneId(FIRST_PHONE);
+    let grant =
+        COORDINATOR_KEY.sign(xorcast_proto::FillGrant { phone, byte_count: 50_000, expires_at: get_time(9000) });
+    for _ in 0..2 {
+        let (now, mut outputs) = (cluster.now, Vec::new());
+        let fill = verify_fill(&COORDINATOR_KEY.verifying_key(), phone, &grant).unwrap();
+        cluster.origins[1].handle_fill(now, ConnectionId(now.0), fill, 1000, 100, &mut outputs);
+        cluster.deliver_outputs(FIRST_ORIGIN + 1, outputs);
+        cluster.run_until((now - START).as_millis() as u64 + 100);
+    }
+    assert_eq!(cluster.list_holders(), [1]);
+    let failed_over_at = cluster.origins[1].get_phone_contact().failed_over_at;
+    assert!(failed_over_at.is_some(), "known bug: a fill has moved the lease without a failover record");
+}
