@@ -346,7 +346,6 @@ fn clips_that_a_lost_publication_displaced_get_their_allocation_back() {
     assert_eq!(
         state.get_allocation().clips[0],
         backup.get_allocation().clips[0],
-        "known bug: the adopted layouts do not suit the restored catalog; the lost one had {:?}",
-        lost_state.get_allocation().clips[0]
+        "known bug: the adopted layouts do not suit the restored catalog"
     );
 }
