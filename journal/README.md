@@ -15,12 +15,14 @@ The testers' scripts that these files mention are not in the repository.
 - [A WebM or MKV file without a duration that is cut between clusters replaces a complete version](bug-cut-matroska-without-duration.md)
 - [The playlist of an MPEG-TS clip from an earlier release is partly an estimate during the download](bug-earlier-transport-stream-estimate.md)
 - [A phone that enrols before any origin has returned loses its layouts](bug-enrolment-before-origin-reverts-layouts.md)
+- [A fill moves the lease without recording a failover](bug-fill-hides-origin-failover.md)
 - [A sharer can start one order after its data directory was deleted](bug-first-order-after-directory-deletion.md)
 - [Nearly full sharers delete requested copies together](bug-full-sharers-delete-requested-copies.md)
 - [A directory from a time of fast clocks can displace a restore at which no origin ran](bug-future-history-without-origins.md)
 - [An idle cell gets no new clip while its phones cannot reach its planner](bug-idle-cell-keeps-unreachable-planner.md)
 - [An idle phone without a radio link can miss catalog changes for a minute](bug-idle-phone-without-radio-misses-catalog.md)
 - [A sharer that evicts over 64 files within one deadline deletes some early](bug-many-evictions-delete-early.md)
+- [Shortly after a partition, a move stops the only replica that phones reach](bug-move-counts-dead-connections.md)
 - [A move relies on an origin that phones have not tried](bug-move-trusts-untried-origin.md)
 - [A seek in an MPEG-TS clip with open groups of pictures hangs](bug-open-gop-seek-hangs.md)
 - [A phone whose opt-out is still in the network gets orders](bug-order-after-opt-out.md)
@@ -29,16 +31,20 @@ The testers' scripts that these files mention are not in the repository.
 - [Phones keep a radio's address that a restore has lost](bug-phones-keep-lost-radio-address.md)
 - [After an upgrade before the first match, `readiness` counts revoked phones](bug-readiness-counts-phone-revoked-after-upgrade.md)
 - [With `replicas_per_phone`, `readiness` omits phones for about a second](bug-readiness-lags-with-replicas-per-phone.md)
+- [After a restore, clips keep the layouts of a lost catalog](bug-restore-adopts-layouts-of-lost-catalog.md)
 - [`keys retire` missed a radio that only phones can reach](bug-retirement-misses-unreachable-radio.md)
 - [A report that TCP retransmits after `phase placement` counts in the next match](bug-retransmitted-report-in-next-match.md)
 - [After a reboot of all replicas on earlier disk images, the old state is served while the origins are down](bug-rollback-without-origins.md)
 - [`clip segment` makes an old clip count as the newest](bug-segment-raises-publication-index.md)
 - [A sharer that is suspended for under 5 s can transmit after `peering off`](bug-short-suspension-outlasts-peering.md)
+- [A restarted replica does not retake a lightly loaded cell](bug-single-requests-cause-no-retake.md)
 - [Slow and damaged storage can still be accepted as a cache hit](bug-slow-cache-check-without-readmission.md)
 - [From a round trip of 400 ms between all replicas, requests are refused](bug-slower-replica-links-refuse-requests.md)
 - [Without an outage reserve, requests are late when a small cell loses nearly all of its sharers](bug-small-cell-sharer-loss.md)
 - [Phones that resume reading together get their buffered data above the cap](bug-stalled-readers-exceed-cap.md)
+- [Suspended apps block the move of a replica](bug-suspended-phones-block-move.md)
 - [Phones keep a taken-down clip while fans request other clips](bug-takedown-not-purged-under-load.md)
+- [The planner kept ordering a clip's only holder, whose frames reached nobody](bug-unheard-sender-keeps-orders.md)
 - [A cache that is not verified within 2.8 s counts as intact](bug-unverified-cache-counts-as-intact.md)
 - [The origin sends the pieces of a tail clip that an unfinished cache lacks](bug-warm-up-of-tail-clips.md)
 
@@ -100,7 +106,9 @@ The testers' scripts that these files mention are not in the repository.
 - [Replicas that all started on empty directories displaced the real ones](bug-empty-cluster-displaces-state.md)
 - [An empty cluster beside used origins fixed its layouts before any phone had enrolled](bug-empty-cluster-freezes-layouts.md)
 - [Replicas whose files were at revision 0 began an empty cluster beside running origins](bug-empty-cluster-ignores-origins.md)
+- [A sharer's evicted clips exceeded the storage limit](bug-evicted-clips-exceed-limits.md)
 - [An evicted copy could supply less than admission had counted on](bug-evicted-copy-supplies-less.md)
+- [After a takeover, an excluded sender stalled a new clip's placement](bug-excluded-sender-stalls-placement.md)
 - [An opt-out whose write had failed was not written again](bug-failed-opt-out-write-not-retried.md)
 - [A failed `clip publish` changed the weights of other clips](bug-failed-publication-changes-weights.md)
 - [A phone whose disk was briefly full lost its renewed token](bug-failed-write-not-repeated.md)
@@ -358,7 +366,6 @@ The testers' scripts that these files mention are not in the repository.
 - [Truncated CMAF, MP3, AC-3 and AAC segments replaced a complete HLS video](bug-truncated-cmaf-and-audio-segments.md)
 - [A truncated FLV, WMV, Ogg, MXF or MPEG program stream replaced a complete one](bug-truncated-opaque-video-replaces.md)
 - [An invalid write was committed and exhausted the replicas' memory, and an accepted duration aborted phones](bug-unbounded-write.md)
-- [The planner kept ordering a clip's only holder, whose frames reached nobody](bug-unheard-sender-keeps-orders.md)
 - [An unknown ID with a dot changed another clip](bug-unknown-id-changes-other-clip.md)
 - [A revocation or a retirement took an unreachable origin for a stopped one](bug-unreachable-server-counts-as-stopped.md)
 - [After a failover between origins, the cap cannot be raised during a match](bug-unreached-origin-blocks-cap-raise.md)

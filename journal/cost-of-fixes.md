@@ -73,6 +73,7 @@ Where a cell has one figure, the `requests.csv` files of 0.3.0 and 90d7106 are i
 | | 8802 | 85.72; 85.71% | 75.35; 75.36% | 1.54; 1.48 s |
 
 With 13a833d, the three rows' means are 87.4%, 79.5% and 85.4% served, and 76.5%, 56.2% and 75.1% coded. The worst p99 is 0.40, 0.59 and 1.55 s.
+With aa00c5b, which gives spread pieces two holders, the served shares are the same, and the coded shares 76.7%, 56.3% and 75.2%. The worst p99 is 0.40, 0.61 and 1.55 s.
 
 These workloads have no crash, partition or outage, so they do not show what the fixes cost during a fault. Each `bug-*.md` has its own fix's cost.
 

@@ -20,9 +20,9 @@ Suspicions of independent model testers and developers that no test has confirme
 | Placement | Lying senders raised a new clip's cost to 2.8 copies once, token renewals to 3.5, and a radio outage of 9 s to 3.4. It can idle for 20 s between broadcasts. A phone that restarts in `live` evicted pieces for posters |
 | Editor | A `publish` that overlaps `clip segment` or `clip update --low-rendition` reverted that change. A repeated `publish` of a directory revives taken-down clips without a warning. A takedown and republication during an upload does not fail it. The check for truncated copies is skipped if its download fails, and a paused origin delays it by 10 s |
 | Media | An `-ss … -c copy` cut of an MPEG-TS file with open groups of pictures did not play in Chromium. RealMedia and NUT files are not checked, and one short MPEG program stream with a zeroed middle passed. Only ffmpeg's files have been tried, and no playlist in Safari, AVPlayer or ExoPlayer |
-| Restores | Two histories can add different origins at one index. A merge may stop a radio that only phones reach, if it has moved only its port or is behind NAT. The merge after a match may stop servers if only an outdated origin has returned. Repeating lost takedowns left the caches shrunk |
+| Restores | Two histories can add different origins at one index. A merge may stop a radio that only phones reach, if it has moved only its port or is behind NAT. The merge after a match may stop servers if only an outdated origin has returned. If radios run at both addresses, a merge supersedes the move. Repeating lost takedowns left the caches shrunk |
 | Moves | A replica's move compares phone counts, so it may stop the only replica of up to half of a cell. With three origins, a probe may erase a failover's record. A dead radio could not be moved in `live`. A running `xorcast dashboard` follows no move or key rotation |
-| Partitions | With `replicas_per_phone = 2`, a takeover 9 s after a long partition made 30 requests late once. A partial partition at a round trip of 400 ms made one late in two runs. All were on busy cores |
+| Partitions | With `replicas_per_phone = 2`, a takeover 9 s after a long partition made 30 requests late once. A partial partition at a round trip of 400 ms made one late in two runs. All were on busy cores. A follower that loses only TCP keeps `/readyz` at 200. On a multicast medium of 1 Mbit/s, one frame left 0.27 s after an opt-out |
 | Readiness | It uses the expected supply, so it may misjudge a clip within a few percent of the limit, which admission then refuses without an origin |
 | Admission | A mover with eight requests finished after up to 19.9 s. Movers may lack a reserve for a clip that is popular in one cell only; a wider reserve was dropped because seed 4391 then served 33% instead of 37%. Four slow phones of 36 once seemed to halve the admissions. Two seeds serve 17 and 22% fewer requests, probably because of the reserves for whole phones. `merge_demands` keeps reused phone slots, so it may combine different phones. Relays may evict pieces that delayed orders need |
 

@@ -75,6 +75,17 @@ A fourth read those up to 13a833d.
 | 65c2a0e | A revert removed its fix's three tests, and restored the expected failure |
 | ad582d2, 0399c28 | A byte comparison expects a new comment, and a fixture can inject faults. As strict as before |
 
+A fifth read those up to c625162, and found no weaker limit, timing, workload or seed.
+
+| Commit | Outcome |
+| --- | --- |
+| 073a416 | As exact, but reversed: a lost higher cap now [waits for the end of the match](deferred-merge.md) |
+| 24aa2e0 | A system test replaces a unit test that needed the phone's clock. It allows one rejected attempt with the expired token |
+| cd7050b | Slightly weaker, inside a product commit: a warning is checked in the library. The former check read standard output, which has no warnings |
+| 4f13017, 84babb7, c56b880, eabced0, 55b1640, 87126d5 | New commands or fields, or shared setup. As strict as before |
+| c212090, b656ce0 | They restore the checks that 8804232 and 5c847ef had dropped |
+| a377b2e, ef8f5e4 | The reviewer's own, read by another model developer, like b656ce0. A test that failed in 2 of 9 runs waits for the previous radio's exit; [that race](leads.md) is not examined. Root needs no user namespace |
+
 ## Tests that can fail now and then
 
 | Test | State |
