@@ -3,7 +3,7 @@
 Release builds of 0.3.0 (ffd9e2e) and of the commits named below ran the same workloads.
 Every run of the comparison is listed, and each passed all checks.
 
-Served and coded shares did not change measurably. In the latest comparison of a real cell, startup p99 is 0.5 s instead of 0.4 s.
+Served and coded shares did not change measurably. In the latest comparison of a real cell, neither did startup p99, but CPU time is 12% higher.
 
 ## One real cell
 
@@ -55,6 +55,17 @@ A third comparison followed the fixes for stalled storage. Runs 4 to 6 had conte
 | 4 | e45802d | 86.9% | 73.6% | 0.15 s | 0.51 s | 2.67 s | 86.7% | 546 s | 181 s |
 | 5 | 0.3.0 | 87.2% | 74.4% | 0.14 s | 0.36 s | 0.42 s | 87.2% | 478 s | 184 s |
 | 6 | e45802d | 87.2% | 74.7% | 0.15 s | 0.50 s | 0.63 s | 87.2% | 533 s | 188 s |
+
+In a fourth, each median is within the range of 0.3.0. Run 6 had the most contention on its host. The median CPU time is 12 to 15% higher in all four comparisons.
+
+| Run | Commit | Served | Coded share | Startup p50 | p99 | Maximum | Started within 1 s | CPU time | Duration |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 0.3.0 | 87.2% | 73.9% | 0.13 s | 0.42 s | 0.64 s | 87.2% | 561 s | 148 s |
+| 2 | 23d62ae | 87.2% | 74.7% | 0.13 s | 0.40 s | 0.73 s | 87.2% | 511 s | 147 s |
+| 3 | 0.3.0 | 87.7% | 75.2% | 0.14 s | 0.53 s | 2.71 s | 87.5% | 457 s | 150 s |
+| 4 | 23d62ae | 87.2% | 74.1% | 0.13 s | 0.47 s | 1.44 s | 86.9% | 487 s | 147 s |
+| 5 | 0.3.0 | 86.7% | 73.3% | 0.14 s | 0.47 s | 1.18 s | 86.4% | 415 s | 148 s |
+| 6 | 23d62ae | 86.9% | 74.1% | 0.14 s | 0.67 s | 1.93 s | 86.4% | 533 s | 152 s |
 
 ## The simulated venue
 
