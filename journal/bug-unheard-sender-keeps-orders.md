@@ -27,3 +27,12 @@ for [1 s at first](bug-radio-stall-excludes-holder.md), and discards their loss 
 **Still open.** The first exclusions lasted 20 s, which fixed the tester's script but excluded healthy holders after a radio stall. With exclusions of 1 s that double,
 an independent model tester (takeovers) saw the script fail again in 2 of 3 runs: 4, 0 and 8 late requests, and 25.1, 10.8 and 25.3 origin copies. The test above still passes.
 `unheard_holder_makes_no_request_late_after_its_exclusions_end` has one cell of the script's venue, shows the failure, and is marked as expected to fail.
+
+**Cause of the remainder.** Each time the holder returns, its unheard transmissions are charged to every requester's airtime allowance. A request without allowance leaves the bus and fetches its own copy.
+
+**Attempts, none merged,** on 96 mock cells (12 settings, 8 seeds), about half of which have a late request:
+
+- Resetting the cell's delivery ratio at each exclusion does not help.
+- Refunding the holder's latest run of transmissions at each exclusion leaves no request late. But two misreporting phones could then exceed the documented limit on airtime.
+- Refunding only the other requesters' shares of that run keeps the limit on their sum, and leaves late requests in 3 cells.
+- Refunding the other requesters' shares of all past transmissions passes the script in 3 of 3 runs (11.2 to 13.7 origin copies), and the radio stall script too. The new test still fails with it.
