@@ -4,6 +4,7 @@ State: open
 
 Stress sweeps had found four such seeds, which `workload stress` filed as outside the envelope: `random-combinations` 60120, 409087 and
 409162, and `random-crowds` 300115. One to five sharers are left, and waits reach 35 s. A [later sweep](cost-of-fixes.md#stress-sweep) added `random-combinations` 4000302.
+Another added `random-combinations` 12001213, which is not stored or analyzed below: 7 sharers are left instead of 13, and 8 requests are late (7 with 0.3.0).
 
 **Cause.** Admission and placement count on the mean number of survivors, although each sharer leaves independently: of 14, 4.6 ± 1.8 remain.
 The origin then needs longer than the deadline for what was accepted, so only a refusal helps.

@@ -99,6 +99,8 @@ These workloads have no crash, partition or outage, so they do not show what the
 | A draft of that fix | 9200000 | 600 | 1: `random-crowds` 9200091, caused by the draft, and stored |
 | Drafts of other fixes | 9100000 to 9600000 | 50 to 600 each | 0 |
 | 13a833d | 10000000 | 12,000 | 0 |
+| Drafts of later fixes | 11100000 to 11500000 | 4,100 in all | 0 |
+| e88b6fb | 12000000 | 12,000 | 1, outside the envelope: [`random-combinations` 12001213](bug-small-cell-sharer-loss.md), which is late with 0.3.0 too |
 
 The first was `xorcast workload stress --preset P --seed 4000000 --count 2000` with 90d7106, in chunks of 100 seeds, for the six `random` presets other than
 `random-excessive`. Eight chunks ended without a result while the disk was full, and were repeated. Of 12,000 seeds, 11,997 passed, and three have late requests.
