@@ -22,6 +22,7 @@ The testers' scripts that these files mention are not in the repository.
 - [An idle cell gets no new clip while its phones cannot reach its planner](bug-idle-cell-keeps-unreachable-planner.md)
 - [An idle phone without a radio link can miss catalog changes for a minute](bug-idle-phone-without-radio-misses-catalog.md)
 - [A sharer that evicts over 64 files within one deadline deletes some early](bug-many-evictions-delete-early.md)
+- [Two full fault tests with mass crashes fail on four cores](bug-mass-crash-delays-refusals.md)
 - [Shortly after a partition, a move stops the only replica that phones reach](bug-move-counts-dead-connections.md)
 - [A move relies on an origin that phones have not tried](bug-move-trusts-untried-origin.md)
 - [A seek in an MPEG-TS clip with open groups of pictures hangs](bug-open-gop-seek-hangs.md)

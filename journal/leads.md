@@ -15,7 +15,7 @@ Suspicions of independent model testers and developers that no test has confirme
 | Origins | A read of a closed clip that finds no file descriptor may reject the fetch. An upload reserves its `Content-Length` at once. Origins relay no revocations to one that is cut from the replicas |
 | API | A client that trickles a body holds its memory. |
 | Tests | Only a tester's script covers the coordinator's detection of a lost phone connection. No test covers the timer that retries a failed compaction |
-| Busy hosts | At a load average of 80 on 32 cores, `faults::full::leader_crash_with_mass_crash` failed with one refusal after 3.30 s. A tester saw one after 3.04 s, and orders up to 1.2 s after an opt-out. None was traced |
+| Busy hosts | On busy cores, a tester saw a refusal after 3.04 s, and orders up to 1.2 s after an opt-out. None was traced |
 | Takeovers | A slow replica no longer blocks phones' reports of a planner, which weakens the guard against repeated takeovers. That was not run at full scale |
 | Suspensions | A suspension can outlast its request's record, and a takedown may then delete the copies that it needs |
 | Placement | Lying senders raised a new clip's cost to 2.8 copies once, token renewals to 3.5, and a radio outage of 9 s to 3.4. It can idle for 20 s between broadcasts. A phone that restarts in `live` evicted pieces for posters |
