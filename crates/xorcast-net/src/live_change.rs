@@ -356,6 +356,25 @@ mod tests {
     }
 
     #[test]
+    fn fill_that_reaches_an_origin_cancels_only_the_failover_of_a_fill() {
+        let wait = ChangeCondition::Wait(Dependency::PhoneContact(ORIGINS[0]));
+        let cases = [
+            (true, 99, 99, wait.clone()),
+            (true, 99, 101, ChangeCondition::None),
+            (true, 101, 99, ChangeCondition::None),
+            (false, 99, 101, wait),
+        ];
+        for (is_fill_failover, reached_at_s, fill_reached_at_s, expected) in cases {
+            let (config, mut survey) = create_failover_survey("NN NNN", 0, reached_at_s);
+            survey.origins.0[0].as_mut().unwrap().report.fill_reached_at =
+                Some(Timestamp(fill_reached_at_s * 1_000_000));
+            let report = &mut survey.origins.0[1].as_mut().unwrap().report;
+            report.fill_failed_over_at = report.failed_over_at.take_if(|_| is_fill_failover);
+            assert_eq!(find_move_condition(&(config, survey), 1, true), expected);
+        }
+    }
+
+    #[test]
     fn cap_can_rise_during_a_match_after_a_failover() {
         let (current, survey) = create_failover_survey("NN NNN", 0, 99);
         let mut next = current.clone();

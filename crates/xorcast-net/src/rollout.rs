@@ -76,8 +76,13 @@ impl ClusterSurvey {
         let Some(report) = self.get_report(server).filter(|_| server.role == ServerRole::Origin) else { return false };
         // A restart explains a failover, and a sample from before the phone's attempt cannot show its contact.
         let contact_time = report.reached_at.unwrap_or_default().max(report.started_at + RESTART_TIMEOUT);
-        let mut failover_times = self.origins.list_samples().filter_map(|(_, sample)| sample.report.failed_over_at);
-        failover_times.any(|time| contact_time < time && time + ORIGIN_TIMEOUT < report.timestamp)
+        let fill_contact_time = contact_time.max(report.fill_reached_at.unwrap_or_default());
+        let mut failovers = self.origins.list_samples().flat_map(|(_, sample)| {
+            [(sample.report.failed_over_at, contact_time), (sample.report.fill_failed_over_at, fill_contact_time)]
+        });
+        failovers.any(|(failover_time, contact_time)| {
+            failover_time.is_some_and(|time| contact_time < time && time + ORIGIN_TIMEOUT < report.timestamp)
+        })
     }
 
     /// Lists the silent origins that answer this observer with an earlier revision than `target`.

@@ -100,6 +100,12 @@ pub struct NodeReport {
     /// A phone has tried the other origins after this time, and has then returned to this origin.
     #[serde(default)]
     pub failed_over_at: Option<Timestamp>,
+    /// When a phone's capped fill last reached an origin's `http_address`.
+    #[serde(default)]
+    pub fill_reached_at: Option<Timestamp>,
+    /// Like `failed_over_at`, for capped fills.
+    #[serde(default)]
+    pub fill_failed_over_at: Option<Timestamp>,
 }
 
 impl NodeReport {
@@ -127,6 +133,8 @@ impl NodeReport {
             disk_fault: None,
             reached_at: None,
             failed_over_at: None,
+            fill_reached_at: None,
+            fill_failed_over_at: None,
         }
     }
 }

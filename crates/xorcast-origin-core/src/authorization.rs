@@ -29,7 +29,7 @@ const MAX_ALLOWANCES: usize = 1 << 22;
 /// An editor's download must start within this time.
 const DOWNLOAD_START_TIMEOUT: Duration = Duration::from_secs(3600);
 /// Stands for every editor in a redirect.
-const EDITOR_PHONE_ID: PhoneId = PhoneId(u64::MAX);
+pub(crate) const EDITOR_PHONE_ID: PhoneId = PhoneId(u64::MAX);
 const PRUNE_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -67,6 +67,10 @@ impl Permission {
 
     pub fn is_acceptance(&self) -> bool {
         matches!(self.key.id, AllowanceId::Acceptance(_))
+    }
+
+    pub fn is_download(&self) -> bool {
+        self.key.id == AllowanceId::Download
     }
 
     pub fn is_seek(&self) -> bool {

@@ -105,6 +105,10 @@ pub struct PhoneContact {
     pub reached_at: Option<Timestamp>,
     /// A phone has tried the other origins after this time, and has then returned to this one.
     pub failed_over_at: Option<Timestamp>,
+    /// Like `reached_at`, for capped fills. They use another address, so they do not show that a fetch would arrive.
+    pub fill_reached_at: Option<Timestamp>,
+    /// Like `failed_over_at`, for capped fills.
+    pub fill_failed_over_at: Option<Timestamp>,
 }
 
 /// One origin process. `now` must not decrease between calls.
@@ -121,6 +125,7 @@ pub struct Origin<S: PieceSource> {
     was_lease_held: bool,
     redirector: Redirector,
     reached_at: Option<Timestamp>,
+    fill_reached_at: Option<Timestamp>,
     lease_limiter: RateLimiter,
     standby_limiter: RateLimiter,
     max_chunk_bytes: u64,
@@ -150,6 +155,7 @@ impl<S: PieceSource> Origin<S> {
             was_lease_held: false,
             redirector: Redirector::new(config.phone_round_trip),
             reached_at: None,
+            fill_reached_at: None,
             lease_limiter: RateLimiter::new(now, lease_rate, burst),
             standby_limiter,
             max_chunk_bytes: ((lease_rate * MAX_CHUNK_SECONDS) as u64).min(MAX_CHUNK_BYTES),
@@ -166,7 +172,12 @@ impl<S: PieceSource> Origin<S> {
     }
 
     pub fn get_phone_contact(&self) -> PhoneContact {
-        PhoneContact { reached_at: self.reached_at, failed_over_at: self.redirector.failed_over_at }
+        PhoneContact {
+            reached_at: self.reached_at,
+            failed_over_at: self.redirector.failed_over_at,
+            fill_reached_at: self.fill_reached_at,
+            fill_failed_over_at: self.redirector.fill_failed_over_at,
+        }
     }
 
     pub fn count_open_transfers(&self) -> usize {
@@ -226,6 +237,9 @@ impl<S: PieceSource> Origin<S> {
         outputs: &mut Vec<OriginOutput>,
     ) {
         let (key, mut permission) = ((connection, 0), fill.permission);
+        if !permission.is_download() {
+            self.fill_reached_at = Some(now);
+        }
         // A signature alone completes pieces that the phone has from the radio, and its wait would hold a connection.
         if byte_count == 0 {
             permission.deadline = now;

@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 use xorcast_proto::timing::ORIGIN_TIMEOUT;
 use xorcast_proto::{PhoneId, PieceIndex, Timestamp};
 
+use crate::authorization::EDITOR_PHONE_ID;
 use crate::bid::LEASE_TURN;
 use crate::lease::{CapLease, VOTE_LIFETIME};
 use crate::{CAP_LEASE_DURATION, ConnectionId};
@@ -43,6 +44,7 @@ pub(crate) struct Redirector {
     next_prune: Timestamp,
     /// See [`crate::PhoneContact::failed_over_at`].
     pub failed_over_at: Option<Timestamp>,
+    pub fill_failed_over_at: Option<Timestamp>,
 }
 
 impl Redirector {
@@ -68,8 +70,11 @@ impl Redirector {
             self.redirected_at.remove(&key);
             if delay < MAX_RETURN_DELAY && !lease.is_held(now) {
                 self.waits.insert(connection, now + MAX_LEASE_WAIT);
-                if let (.., Some(_)) = key {
-                    self.failed_over_at = Some(now - delay.min(ORIGIN_TIMEOUT));
+                let failover_time = Some(now - delay.min(ORIGIN_TIMEOUT));
+                match key {
+                    (.., Some(_)) => self.failed_over_at = failover_time,
+                    (EDITOR_PHONE_ID, ..) => {}
+                    _ => self.fill_failed_over_at = failover_time,
                 }
             }
         }

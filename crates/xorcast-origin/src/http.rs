@@ -38,9 +38,20 @@ pub fn build_router(context: Arc<Context>, origin_index: u8, token: &xorcast_net
         let mut report = NodeReport::new(state.config.revision, &state.config, started_at);
         report.unapplied_changes.clone_from(&state.memory.unapplied_changes);
         let disk_fault = state.disk_monitor.get_fault().map(|fault| fault.to_string());
-        let PhoneContact { reached_at, failed_over_at } = state.pacer.get_phone_contact();
+        let PhoneContact { reached_at, failed_over_at, fill_reached_at, fill_failed_over_at } =
+            state.pacer.get_phone_contact();
         let is_ready = check_service(&state).is_ok();
-        Json(NodeReport { is_ready, token_id, token_key, disk_fault, reached_at, failed_over_at, ..report })
+        Json(NodeReport {
+            is_ready,
+            token_id,
+            token_key,
+            disk_fault,
+            reached_at,
+            failed_over_at,
+            fill_reached_at,
+            fill_failed_over_at,
+            ..report
+        })
     };
     let get_clip = get(upload::get_clip).route_layer(from_fn_with_state(context.clone(), pace_download));
     Router::new()

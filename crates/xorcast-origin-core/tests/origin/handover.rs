@@ -411,22 +411,32 @@ fn failover_is_later_than_the_last_contact_only_of_an_origin_that_phones_cannot_
     }
 }
 
-/// See journal/bug-fill-hides-origin-failover.md.
-#[test]
-#[should_panic(expected = "known bug: a fill has moved the lease without a failover record")]
-fn fill_that_moves_the_lease_records_a_failover() {
+/// Moves the lease to origin 1 by repeating `fill`. Returns whether it has recorded a fill's contact and failover.
+fn move_lease_with_fill(fill: xorcast_origin_core::VerifiedFill) -> [bool; 2] {
     let mut cluster = Venue::new(2, 1).cluster;
-    let phone = xorcast_proto::PhoneId(FIRST_PHONE);
-    let grant =
-        COORDINATOR_KEY.sign(xorcast_proto::FillGrant { phone, byte_count: 50_000, expires_at: get_time(9000) });
     for _ in 0..2 {
         let (now, mut outputs) = (cluster.now, Vec::new());
-        let fill = verify_fill(&COORDINATOR_KEY.verifying_key(), phone, &grant).unwrap();
         cluster.origins[1].handle_fill(now, ConnectionId(now.0), fill, 1000, 100, &mut outputs);
         cluster.deliver_outputs(FIRST_ORIGIN + 1, outputs);
         cluster.run_until((now - START).as_millis() as u64 + 100);
     }
     assert_eq!(cluster.list_holders(), [1]);
-    let failed_over_at = cluster.origins[1].get_phone_contact().failed_over_at;
-    assert!(failed_over_at.is_some(), "known bug: a fill has moved the lease without a failover record");
+    let contact = cluster.origins[1].get_phone_contact();
+    assert_eq!((contact.reached_at, contact.failed_over_at), (None, None));
+    [contact.fill_reached_at.is_some(), contact.fill_failed_over_at.is_some()]
+}
+
+/// See journal/bug-fill-hides-origin-failover.md.
+#[test]
+fn fill_that_moves_the_lease_records_a_failover() {
+    let phone = xorcast_proto::PhoneId(FIRST_PHONE);
+    let grant =
+        COORDINATOR_KEY.sign(xorcast_proto::FillGrant { phone, byte_count: 50_000, expires_at: get_time(9000) });
+    let fill = verify_fill(&COORDINATOR_KEY.verifying_key(), phone, &grant).unwrap();
+    assert_eq!(move_lease_with_fill(fill), [true; 2]);
+}
+
+#[test]
+fn download_of_an_editor_records_no_contact_and_no_failover() {
+    assert_eq!(move_lease_with_fill(xorcast_origin_core::VerifiedFill::for_download(START, &[1; 32])), [false; 2]);
 }
