@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{Semaphore, watch};
 use xorcast_control::{Session, SessionId, TokenIds};
 use xorcast_net::{Claims, DatagramPath, DatagramServer, MessageSender};
-use xorcast_proto::{CoordinatorMessage, PhoneId, PhoneMessage};
+use xorcast_proto::{CellId, CoordinatorMessage, PhoneId, PhoneMessage};
 
 pub struct Connection {
     pub session: SessionId,
@@ -23,6 +23,8 @@ pub struct Connection {
     pub datagram_permits: Arc<Semaphore>,
     /// The latest [`PhoneMessage::ReachedOrigins`].
     pub reached_origins: watch::Sender<Vec<bool>>,
+    /// The cell of the latest [`PhoneMessage::Pong`].
+    pub pong_cell: watch::Sender<CellId>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -61,6 +63,13 @@ impl PhoneTable {
 
     pub fn watch_reached_origins(&self, phone: PhoneId) -> Option<watch::Receiver<Vec<bool>>> {
         Some(self.connections.read().by_phone.get(&phone)?.reached_origins.subscribe())
+    }
+
+    /// Returns a receiver that changes when `phone` answers.
+    pub fn send_ping(&self, phone: PhoneId) -> Option<watch::Receiver<CellId>> {
+        let pong = self.connections.read().by_phone.get(&phone)?.pong_cell.subscribe();
+        self.send_message(phone, &CoordinatorMessage::Ping);
+        Some(pong)
     }
 
     pub fn count_phones(&self) -> usize {

@@ -1,7 +1,5 @@
 //! Decides when the cluster can commit a change of its configuration. `rollout` then decides when each server applies it.
 
-use xorcast_proto::CellId;
-
 use crate::{ClusterConfig, ClusterSurvey, Dependency, RadioConfig, ServerId};
 
 /// What a change requires before its commit.
@@ -20,22 +18,6 @@ pub enum ChangeCondition {
 }
 
 impl ClusterSurvey {
-    /// Returns another replica of a cell in which no other has at least half as many phones as `server`.
-    /// Only a move depends on this, because a restarted replica gets its phones back.
-    fn find_unreached_replica(&self, server: ServerId, config: &ClusterConfig) -> Option<ServerId> {
-        self.get_report(server)?.cell_phone_counts.iter().enumerate().find_map(|(cell_index, &phone_count)| {
-            let others: Vec<_> = (config.list_phone_replicas(CellId(cell_index as u32)))
-                .map(|replica| ServerId { index: replica.0.into(), ..server })
-                .filter(|&other| other != server)
-                .collect();
-            let lacks_phones = |&other: &ServerId| {
-                let other_count = self.get_report(other).and_then(|report| report.cell_phone_counts.get(cell_index));
-                other_count.is_some_and(|other_count| 2 * other_count < phone_count)
-            };
-            others.first().copied().filter(|_| others.iter().all(lacks_phones))
-        })
-    }
-
     /// The survey must be that of `current`, and `next` must have passed [`ClusterConfig::validate_successor`].
     pub fn find_change_condition(
         &self,
@@ -55,8 +37,7 @@ impl ClusterSurvey {
         } else if let [server] = exiting_servers[..] {
             let move_dependency = (self.find_missing_replacement(server))
                 // A server that lags by two moves could lack the addresses of a majority.
-                .or_else(|| self.find_outdated_server(current).map(Dependency::Restart))
-                .or_else(|| self.find_unreached_replica(server, current).map(Dependency::PhoneContact));
+                .or_else(|| self.find_outdated_server(current).map(Dependency::Restart));
             match move_dependency {
                 Some(Dependency::NoOpenRequest) => {
                     unsafe_changes.push(format!("move {server}, which no other replaces,"))
@@ -296,30 +277,6 @@ mod tests {
         assert!(matches!(&condition, ChangeCondition::Refusal(text) if text.contains("replica 4")), "{condition:?}");
     }
 
-    /// journal/bug-move-stops-only-reachable-replica.md
-    #[test]
-    fn replica_that_most_phones_of_a_cell_do_not_reach_is_no_replacement_for_a_move() {
-        let wait = ChangeCondition::Wait(Dependency::PhoneContact(REPLICAS[0]));
-        let cases = [
-            (Some(2), [0, 8, 0], true, wait.clone()),
-            (Some(2), [0, 8, 0], false, ChangeCondition::NoOpenRequest),
-            (Some(2), [7, 8, 0], true, ChangeCondition::None),
-            (None, [3, 8, 3], true, wait),
-            (None, [0, 8, 8], true, ChangeCondition::None),
-            (None, [0, 0, 0], true, ChangeCondition::None),
-        ];
-        for (replicas_per_phone, phone_counts, is_live, expected) in cases {
-            let (config, mut survey) = create_survey("NN NNN");
-            let current = ClusterConfig { replicas_per_phone, ..config };
-            for (sample, phone_count) in survey.replicas.0.iter_mut().zip(phone_counts) {
-                sample.as_mut().unwrap().report.cell_phone_counts = vec![phone_count];
-            }
-            let mut next = current.clone();
-            next.coordinators[1].phone_address = next.radios[0].address.clone();
-            assert_eq!(survey.find_change_condition(&current, &next, is_live), expected, "{phone_counts:?}");
-        }
-    }
-
     /// Origin 1 records a failover at 100 s. The parameters are origin 0's times.
     fn create_failover_survey(states: &str, started_at_s: u64, reached_at_s: u64) -> (ClusterConfig, ClusterSurvey) {
         let get_time = |seconds| Timestamp(0) + std::time::Duration::from_secs(seconds);
@@ -389,33 +346,5 @@ mod tests {
     fn origin_that_no_phone_has_tried_since_its_start_is_no_replacement() {
         let condition = find_move_condition(&create_failover_survey("NN NNN", 150, 0), 1, true);
         assert_ne!(condition, ChangeCondition::None, "the move relies on origin 0");
-    }
-
-    /// Returns the condition of a move of replica 1 in the phase live, if phones connect to replicas 0 and 1.
-    fn find_replica_move_condition(connection_counts: [u8; 2]) -> ChangeCondition {
-        let (config, mut survey) = create_survey("NN NNN");
-        let current = ClusterConfig { replicas_per_phone: Some(2), ..config };
-        for (sample, connection_count) in survey.replicas.0.iter_mut().zip(connection_counts) {
-            sample.as_mut().unwrap().report.cell_phone_counts = vec![connection_count.into()];
-        }
-        let mut next = current.clone();
-        next.coordinators[1].phone_address = next.radios[0].address.clone();
-        survey.find_change_condition(&current, &next, true)
-    }
-
-    /// journal/bug-move-counts-dead-connections.md: the counts 30 s after all 8 phones were cut from replica 0.
-    #[test]
-    #[should_panic(expected = "known bug: dead connections permit the move")]
-    fn replica_with_only_dead_connections_is_no_replacement_for_a_move() {
-        let condition = find_replica_move_condition([5, 8]);
-        assert_ne!(condition, ChangeCondition::None, "known bug: dead connections permit the move");
-    }
-
-    /// journal/bug-suspended-phones-block-move.md: 5 of 8 apps were suspended when replica 0 restarted.
-    #[test]
-    #[should_panic(expected = "known bug: suspended phones block the move")]
-    fn replica_with_every_running_phone_is_a_replacement_for_a_move() {
-        let condition = find_replica_move_condition([3, 8]);
-        assert_eq!(condition, ChangeCondition::None, "known bug: suspended phones block the move");
     }
 }

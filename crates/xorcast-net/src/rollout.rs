@@ -34,7 +34,7 @@ pub enum Dependency {
     Link(ServerId, ServerId),
     #[error("phones to reconnect to {0}")]
     Reconnection(ServerId),
-    /// A replica that most phones of a cell do not reach, or see [`ClusterSurvey::is_unreached_origin`].
+    /// A replica that some phones of a moved replica do not reach, or see [`ClusterSurvey::is_unreached_origin`].
     #[error("a phone to reach {0}, to which phones have failed to connect")]
     PhoneContact(ServerId),
     /// The configuration has too few servers of the role for one to replace another.

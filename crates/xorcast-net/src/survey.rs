@@ -72,9 +72,6 @@ pub struct NodeReport {
     /// The indexes of the other replicas with which a replica exchanges heartbeats.
     #[serde(default)]
     pub connected_replicas: Vec<usize>,
-    /// For each cell, the number of its phones that are connected to a replica. Empty for an origin.
-    #[serde(default)]
-    pub cell_phone_counts: Vec<usize>,
     /// For each origin, whether its reports reach any replica. Empty unless the server is a ready replica.
     #[serde(default)]
     pub is_origin_alive: Vec<bool>,
@@ -124,7 +121,6 @@ impl NodeReport {
             token_id: None,
             token_key: None,
             connected_replicas: Vec::new(),
-            cell_phone_counts: Vec::new(),
             is_origin_alive: Vec::new(),
             is_origin_merged: Vec::new(),
             unapplied_changes: Vec::new(),

@@ -96,6 +96,8 @@ pub enum PhoneMessage {
     FetchedPieces { content: ContentId, pieces: PieceSet },
     /// Answers `ProbeOrigins`: for each origin, whether the phone has connected.
     ReachedOrigins(Vec<bool>),
+    /// Answers `Ping`.
+    Pong { cell: CellId },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, IntoStaticStr)]
@@ -186,6 +188,8 @@ pub enum CoordinatorMessage {
     ProbeOrigins {
         timeout: Duration,
     },
+    /// The phone answers with `Pong`. Unlike the answer to `Probe`, that causes no work for its cell.
+    Ping,
 }
 
 impl PhoneMessage {

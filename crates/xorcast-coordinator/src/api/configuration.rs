@@ -23,6 +23,7 @@ use super::handler::{ContextState, JsonResult, fetch_survey, query_state, wait_f
 use super::origin_probe::find_unreached_origin;
 use super::origins::{create_unobserved_error, list_unobserved_origins};
 use super::radios::find_untrusted_radio;
+use super::replica_probe::find_unreached_replica;
 use crate::admission_pause::build_refusal_command;
 use crate::context::Context;
 use crate::deferred_merge::may_have_deferred_settings;
@@ -39,8 +40,7 @@ const MAX_PAGE_HASH_COUNT: usize = 1 << 16;
 const MANIFEST_OVERHEAD_HASH_COUNT: usize = 8;
 
 pub async fn get_node_report(State(context): ContextState) -> Json<NodeReport> {
-    let cell_phone_counts = context.cells.iter().map(|cell| cell.statistics.lock().connected_phone_count).collect();
-    Json(NodeReport { cell_phone_counts, ..context.build_node_report() })
+    Json(context.build_node_report())
 }
 
 pub async fn get_config(State(context): ContextState) -> Result<String, HttpError> {
@@ -126,11 +126,12 @@ pub async fn set_config(
     needs_idle_cluster |= current.describe_differences(&next, "").is_some()
         && (survey.list_running_servers())
             .any(|(server, _)| matches!(survey.find_missing_replacement(server), Some(Dependency::PhoneContact(_))));
-    if !needs_idle_cluster && let Some(origin) = find_unreached_origin(&context, &survey, [&current, &next]).await? {
-        if phase == Phase::Live {
-            return Err(HttpError::for_wait(Dependency::PhoneContact(origin)));
+    if !needs_idle_cluster {
+        let origin = find_unreached_origin(&context, &survey, [&current, &next]).await;
+        match origin.or(find_unreached_replica(&context, &survey, [&current, &next]).await?) {
+            Some(server) if phase == Phase::Live => return Err(HttpError::for_wait(Dependency::PhoneContact(server))),
+            server => needs_idle_cluster = server.is_some(),
         }
-        needs_idle_cluster = true;
     }
     let config = StoredConfig { revision: next.revision, text: next.to_toml() };
     let command = Command::SetConfig { config, needs_allocation: next.venue != current.venue };

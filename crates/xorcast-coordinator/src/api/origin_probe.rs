@@ -6,13 +6,10 @@ use axum::Json;
 use axum::extract::{Path, State};
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep_until};
-use xorcast_net::{
-    Claims, ClusterConfig, ClusterSurvey, Scope, ServerId, ServerRole, Survey, Token, build_https_client,
-};
+use xorcast_net::{ClusterConfig, ClusterSurvey, ServerId, ServerRole, Survey};
 use xorcast_proto::{CoordinatorMessage, PhoneId};
 
-use super::error::HttpError;
-use super::handler::ContextState;
+use super::handler::{ContextState, fetch_from_peer};
 use crate::context::Context;
 
 /// Handshakes count against the cap, so only a sample connects.
@@ -24,7 +21,6 @@ const CONNECTION_ROUND_TRIPS: u32 = 4;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Packet loss can delay a handshake beyond its timeout, so a phone that fails tries again.
 const MAX_ATTEMPT_COUNT: u32 = 3;
-const TOKEN_LIFETIME: Duration = Duration::from_secs(60);
 
 /// Returns a running origin that cannot replace the one that `next` moves, because a phone reaches only that one.
 /// Each replica asks its own phones. One that does not answer counts as having none.
@@ -32,26 +28,23 @@ pub async fn find_unreached_origin(
     context: &Context,
     survey: &ClusterSurvey,
     [current, next]: [&ClusterConfig; 2],
-) -> Result<Option<ServerId>, HttpError> {
+) -> Option<ServerId> {
     let ready_indexes = list_ready_indexes(&survey.origins);
     let is_moved = |&index: &usize| current.origins.get(index) != next.origins.get(index);
-    let Some(moved_index) = ready_indexes.iter().copied().find(is_moved) else { return Ok(None) };
+    let moved_index = ready_indexes.iter().copied().find(is_moved)?;
     let (started_at, (_, attempt_timeout)) = (Instant::now(), compute_timeouts(context));
-    let token = Token::issue(Claims::new(Scope::Operator, TOKEN_LIFETIME), &context.secrets.token_key);
-    let client = &build_https_client(current, ServerRole::Coordinator, Some(&token))
-        .map_err(HttpError::for_unavailable_service)?;
     let peer_indexes = context.peers.list_others().map(|peer| usize::from(peer.0));
     let peer_probes =
         join_all(peer_indexes.filter(|&index| survey.replicas.0[index].is_ok()).map(|index| async move {
-            let url = current.coordinators[index].api_address.format_url(&format!("/v1/origin-probes/{moved_index}"));
-            let response = client.get(url).timeout((MAX_ATTEMPT_COUNT + 1) * attempt_timeout).send().await;
-            response.ok()?.error_for_status().ok()?.json::<Option<usize>>().await.ok()?
+            let (path, timeout) =
+                (format!("/v1/origin-probes/{moved_index}"), (MAX_ATTEMPT_COUNT + 1) * attempt_timeout);
+            fetch_from_peer::<Option<usize>>(context, current, index, &path, timeout).await?
         }));
     let (own_result, peer_results) = tokio::join!(probe_phones(context, &ready_indexes, moved_index), peer_probes);
-    let Some(index) = peer_results.into_iter().fold(own_result, Option::or) else { return Ok(None) };
+    let index = peer_results.into_iter().fold(own_result, Option::or)?;
     // The client repeats its request at once, and so would repeat the handshakes.
     sleep_until(started_at + attempt_timeout).await;
-    Ok(Some(ServerId { role: ServerRole::Origin, index }))
+    Some(ServerId { role: ServerRole::Origin, index })
 }
 
 pub async fn get_unreached_index(State(context): ContextState, Path(moved_index): Path<usize>) -> Json<Option<usize>> {

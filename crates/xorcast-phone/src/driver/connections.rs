@@ -220,6 +220,10 @@ impl super::Driver {
                 Ok(CoordinatorMessage::Catalog(message)) => self.catalog.handle_message(replica, *message),
                 Ok(CoordinatorMessage::DatagramKey(key)) => datagrams.set_key(&key),
                 Ok(CoordinatorMessage::ConfigChanged(update)) => self.apply_config_update(replica, *update),
+                Ok(CoordinatorMessage::Ping) => {
+                    let cell = *self.cell.borrow();
+                    sender.send(&PhoneMessage::Pong { cell });
+                }
                 Ok(CoordinatorMessage::ProbeOrigins { timeout }) => {
                     while probes.try_join_next().is_some() {}
                     let (credentials, sender) = (self.get_credentials(), sender.clone());
