@@ -44,6 +44,8 @@ pub enum ClockState {
     /// No majority has answered yet.
     #[default]
     Unknown,
+    /// The clock counts as right only because of the replica's index, so the first origin can overrule it.
+    Tied,
     Confirmed,
     Wrong {
         offset_s: f64,
@@ -171,8 +173,11 @@ impl Context {
             true => self.venue.read_state().get_origin_health().iter().map(|origin| origin.is_alive).collect(),
             false => Vec::new(),
         };
+        let agreeing_origin_count =
+            self.origin_survey.lock().list_samples().filter(|(_, sample)| !sample.excludes_clock_offset(0.0)).count();
         NodeReport {
             is_clock_confirmed,
+            agreeing_origin_count,
             is_ready,
             is_admission_paused,
             connected_replicas,

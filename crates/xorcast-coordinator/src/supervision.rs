@@ -153,8 +153,13 @@ async fn check_clock(context: &Context) -> f64 {
         }
         let Some((reference_replica, reference)) = survey.find_reference_clock() else { continue };
         let offset_s = -reference.clock_offset_s;
-        let state =
-            if reference.excludes_clock_offset(0.0) { ClockState::Wrong { offset_s } } else { ClockState::Confirmed };
+        let state = if reference.excludes_clock_offset(0.0) {
+            ClockState::Wrong { offset_s }
+        } else if survey.list_tied_clocks(reference).next().is_some() {
+            ClockState::Tied
+        } else {
+            ClockState::Confirmed
+        };
         if !context.clock_state.send_replace(state).is_wrong() && state.is_wrong() {
             tracing::error!(
                 offset_s,

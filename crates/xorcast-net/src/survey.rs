@@ -1,5 +1,6 @@
 //! What each server reports about itself, and what its peers conclude from that about configurations and clocks.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -58,6 +59,9 @@ pub struct NodeReport {
     pub system_clock_offset_s: f64,
     /// The server is a replica whose clock agreed with the others at the last comparison.
     pub is_clock_confirmed: bool,
+    /// The number of origins whose clock agrees with a replica's.
+    #[serde(default)]
+    pub agreeing_origin_count: usize,
     /// The server's `/readyz` succeeds.
     pub is_ready: bool,
     /// The last start of the server, also within its process.
@@ -115,6 +119,7 @@ impl NodeReport {
             timestamp: get_timestamp(),
             system_clock_offset_s: measure_system_clock_offset(),
             is_clock_confirmed: false,
+            agreeing_origin_count: 0,
             is_ready: false,
             started_at,
             is_admission_paused: false,
@@ -188,6 +193,11 @@ impl NodeSample {
     pub fn excludes_clock_offset(&self, offset_s: f64) -> bool {
         (self.clock_offset_s - offset_s).abs() > MAX_CLOCK_OFFSET_S + self.clock_error_s
     }
+
+    fn has_other_clock(&self, other: &Self) -> bool {
+        (other.clock_offset_s - self.clock_offset_s).abs()
+            > MAX_CLOCK_OFFSET_S + other.clock_error_s + self.clock_error_s
+    }
 }
 
 /// The latest sample of each server of one role.
@@ -227,18 +237,27 @@ impl Survey {
         }
     }
 
+    /// Returns a key that is lower for a clock with better evidence.
+    fn rank_clock(&self, sample: &NodeSample) -> (usize, bool, Reverse<usize>) {
+        let different_count = self.list_samples().filter(|(_, other)| sample.has_other_clock(other)).count();
+        (different_count, !sample.report.is_clock_confirmed, Reverse(sample.report.agreeing_origin_count))
+    }
+
     /// Returns the replica whose clock counts as right: the one that agrees with the most others. A tie goes to a
-    /// confirmed clock, and then to the lowest index. Requires the samples of a majority.
+    /// confirmed clock, then to the one that agrees with the most origins, and then to the lowest index.
+    /// Requires the samples of a majority.
     pub fn find_reference_clock(&self) -> Option<(usize, &NodeSample)> {
-        let samples = self.list_samples();
-        let rank_sample = |&(index, sample): &(usize, &NodeSample)| {
-            let is_different = |(_, other): &(_, &NodeSample)| {
-                (other.clock_offset_s - sample.clock_offset_s).abs()
-                    > MAX_CLOCK_OFFSET_S + other.clock_error_s + sample.clock_error_s
-            };
-            (samples.clone().filter(is_different).count(), !sample.report.is_clock_confirmed, index)
-        };
-        samples.clone().min_by_key(rank_sample).filter(|_| samples.clone().count() > self.0.len() / 2)
+        let reference = self.list_samples().min_by_key(|&(index, sample)| (self.rank_clock(sample), index));
+        reference.filter(|_| self.list_samples().count() > self.0.len() / 2)
+    }
+
+    /// Lists the different clocks that only their index ranks below `reference`, until that is confirmed or an origin
+    /// agrees with it.
+    pub fn list_tied_clocks(&self, reference: &NodeSample) -> impl Iterator<Item = &NodeSample> {
+        let lacks_evidence = !reference.report.is_clock_confirmed && reference.report.agreeing_origin_count == 0;
+        self.list_samples().map(|(_, sample)| sample).filter(move |sample| {
+            lacks_evidence && reference.has_other_clock(sample) && self.rank_clock(sample) == self.rank_clock(reference)
+        })
     }
 
     /// Returns the survey with the servers' system clocks instead of their timestamps.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::sync::oneshot;
 use xorcast_net::{
-    ClusterConfig, ClusterSampler, ConfigError, ServerId, ServerRole, Survey, Surveyor, step_clock,
+    Claims, ClusterConfig, ClusterSampler, ConfigError, ServerId, ServerRole, Survey, Surveyor, step_clock,
     wait_for_restart_turn, wait_for_shutdown_signal,
 };
 
@@ -20,6 +20,8 @@ pub struct Server<'a> {
     pub index: usize,
     /// Keeps the latest configuration across restarts of the process.
     pub data_directory: &'a Path,
+    /// The claims of an origin's token.
+    pub claims: Option<Claims>,
 }
 
 enum Change {
@@ -84,7 +86,18 @@ impl Server<'_> {
     /// An origin interprets the replicas' timestamps, so it takes their time if its own differs.
     fn find_clock_step(&self, survey: &Survey) -> Option<f64> {
         let (_, reference) = survey.find_reference_clock().filter(|_| self.role == ServerRole::Origin)?;
-        reference.excludes_clock_offset(0.0).then_some(reference.clock_offset_s)
+        let is_token_valid = |step_s: f64| {
+            self.claims.is_none_or(|claims| {
+                let expires_at = claims.expires_at - Duration::from_secs_f64(step_s.max(0.0));
+                Claims { expires_at, ..claims }.outlasts_requests(&reference.config.venue)
+            })
+        };
+        // The replicas break the tie in favor of this origin's clock once they have sampled it.
+        let breaks_tie = survey.list_tied_clocks(reference).any(|sample| !sample.excludes_clock_offset(0.0));
+        // An origin exits when its token has expired, so it could not undo that step.
+        let risks_exit = !reference.report.is_clock_confirmed && !is_token_valid(reference.clock_offset_s);
+        let is_premature = is_token_valid(0.0) && (breaks_tie || risks_exit);
+        (reference.excludes_clock_offset(0.0) && !is_premature).then_some(reference.clock_offset_s)
     }
 
     /// An origin takes the replicas' time and latest configuration before it serves.
@@ -187,18 +200,43 @@ mod tests {
 
     use super::*;
 
+    const TWENTY_YEARS_S: f64 = 6.3e8;
+
+    /// Returns an origin's step while replica 2 is down. The others have a clock offset, whether that is confirmed, and
+    /// an `agreeing_origin_count`.
+    fn find_step(clocks: [(f64, bool, usize); 2]) -> Option<f64> {
+        let topology = Topology::allocate_loopback(3, 1, 40).unwrap();
+        let setup = ClusterSetup::generate(VenueParameters::reference(50), topology).unwrap();
+        let (claims, config) = (setup.origin.token.read_unverified_claims().ok(), Arc::new(setup.config));
+        let samples = clocks.map(|(clock_offset_s, is_clock_confirmed, agreeing_origin_count)| {
+            let report =
+                NodeReport { is_clock_confirmed, agreeing_origin_count, ..NodeReport::new(0, &config, Timestamp(0)) };
+            Ok(NodeSample { report, config: config.clone(), clock_offset_s, clock_error_s: 0.01 })
+        });
+        let origin = Server { role: ServerRole::Origin, index: 0, data_directory: Path::new(""), claims };
+        origin.find_clock_step(&Survey(samples.into_iter().chain([Err(SampleError::Unreachable)]).collect()))
+    }
+
     /// See journal/bug-clock-tie-stops-origins.md.
     #[test]
-    #[should_panic(expected = "known bug: an origin takes the clock of one replica")]
     fn origin_keeps_a_clock_that_agrees_with_one_of_two_replicas() {
-        let topology = Topology::allocate_loopback(3, 1, 40).unwrap();
-        let config = Arc::new(ClusterSetup::generate(VenueParameters::reference(50), topology).unwrap().config);
-        let create_sample = |clock_offset_s| {
-            let report = NodeReport::new(0, &config, Timestamp(0));
-            Ok(NodeSample { report, config: config.clone(), clock_offset_s, clock_error_s: 0.01 })
-        };
-        let survey = Survey(vec![create_sample(6.3e8), create_sample(0.0), Err(SampleError::Unreachable)]);
-        let origin = Server { role: ServerRole::Origin, index: 0, data_directory: Path::new("") };
-        assert_eq!(origin.find_clock_step(&survey), None, "known bug: an origin takes the clock of one replica");
+        for offset_s in [TWENTY_YEARS_S, 3600.0, -3600.0] {
+            assert_eq!(find_step([(offset_s, false, 0), (0.0, false, 0)]), None);
+            assert_eq!(find_step([(offset_s, false, 0), (0.0, false, 1)]), None);
+        }
+    }
+
+    #[test]
+    fn origin_takes_the_clock_that_wins_against_its_own() {
+        assert_eq!(find_step([(3600.0, true, 0), (0.0, false, 2)]), Some(3600.0));
+        assert_eq!(find_step([(3600.0, false, 1), (0.0, false, 1)]), Some(3600.0));
+        assert_eq!(find_step([(3600.0, false, 0), (5.0, false, 0)]), Some(3600.0));
+        assert_eq!(find_step([(3600.0, false, 0), (5.0, false, 1)]), Some(5.0));
+    }
+
+    #[test]
+    fn origin_takes_a_clock_that_expires_its_token_only_if_that_is_confirmed() {
+        assert_eq!(find_step([(TWENTY_YEARS_S, false, 0), (5.0, false, 0)]), None);
+        assert_eq!(find_step([(TWENTY_YEARS_S, true, 0); 2]), Some(TWENTY_YEARS_S));
     }
 }

@@ -34,13 +34,14 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { config: config_path, index, data_directory, secrets, egress_log, retention_hours } = arguments;
     let data_directory = data_directory.unwrap_or_else(|| config_path.with_file_name(format!("origin-{index}")));
-    let server = Server { role: ServerRole::Origin, index, data_directory: &data_directory.clone() };
+    let server = Server { role: ServerRole::Origin, index, data_directory: &data_directory.clone(), claims: None };
     let config = server.load_config(&config_path)?;
     let secrets = OriginSecrets::load(&secrets.unwrap_or_else(|| SecretFile::Origin.get_path(&config_path)), &config)?;
-    server.run(config, move |config, stop_signal| {
+    let claims = secrets.token.read_unverified_claims()?;
+    Server { claims: Some(claims), ..server }.run(config, move |config, stop_signal| {
         secrets.check_keys(&config)?;
         anyhow::ensure!(
-            secrets.token.read_unverified_claims()?.outlasts_requests(&config.venue),
+            claims.outlasts_requests(&config.venue),
             "the origins' token has expired, or is about to; put one from `xorcast token issue origin` into their secrets"
         );
         tokio::runtime::Runtime::new()?.block_on(async {

@@ -62,7 +62,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let secrets = RadioSecrets::load(&secrets.unwrap_or_else(|| SecretFile::Radio.get_path(&config)))?;
     let options = BusServerOptions { index, seed, loss_burst_frames, frame_log, sender_log, traffic_log };
     let data_directory = data_directory.unwrap_or_else(|| config.with_file_name(format!("radio-{index}")));
-    let server = Server { role: ServerRole::Radio, index, data_directory: &data_directory };
+    let server = Server { role: ServerRole::Radio, index, data_directory: &data_directory, claims: None };
     server.run(server.load_config(&config)?, move |config, stop_signal| {
         build_runtime(&config, index, threads)?.block_on(async {
             let bus_server = BusServer::bind(config, &secrets, options.clone())?;

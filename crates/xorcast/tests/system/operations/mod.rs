@@ -344,3 +344,22 @@ async fn wrong_clocks_are_named_and_corrected_ones_recover() {
     "#;
     run_cluster_script(&format!("{CLOCK_FUNCTIONS}{script}")).await;
 }
+
+/// journal/bug-clock-tie-stops-origins.md
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn origins_decide_between_the_clocks_of_two_restarted_replicas() {
+    let script = r#"
+        start_cluster
+        kill -KILL ${replica_pids[@]}; wait ${replica_pids[@]} || true
+        run_with_offset replica-0 630000000 start_replica 0
+        start_replica 1
+        until xorcast status 2>&1 | grep 'Problem: The clock of replica 0 is .* ahead'; do
+            kill -0 ${origin_pids[0]}; sleep 0.2
+        done
+        start_phone --no-radio --quota-bytes 0
+        watch_clip goal --retry 20
+        if grep 'using their time' origin-?.log; then false; fi
+    "#;
+    run_cluster_script(&format!("{CLOCK_FUNCTIONS}{script}")).await;
+}
