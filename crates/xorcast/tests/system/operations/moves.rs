@@ -292,6 +292,99 @@ async fn idle_phone_does_not_erase_the_failover_of_another() {
     run_cluster_script(&["unreached=0", START_WITH_UNREACHED_ORIGIN, script].concat()).await;
 }
 
+/// journal/bug-fill-hides-origin-failover.md
+#[tokio::test]
+async fn origin_to_which_only_a_fill_has_failed_over_does_not_move() {
+    run_cluster_script(
+        r#"
+        start_hosts
+        publish_clip goal
+        for key in http_address fetch_address; do
+            sed -i "0,/^$key = \"127.0.0.1/s//$key = \"127.0.0.9/" hosts/app/cluster.toml
+        done
+        xorcast token issue phone --phone-id 1 > phone.token
+        # A failover soon after an origin's start does not count against it.
+        sleep 6
+        xorcast phase live
+        wait_until "call_api ${origin_urls[0]}/metrics | grep '^xorcast_origin_holds_lease 1'"
+        start_phone --config hosts/app/cluster.toml --no-radio
+        wait_for_status 'failed over from origin 0'
+        stop_process $phone_pid
+        expect_error 'a phone to reach origin 0' xorcast config move origin 1 127.0.0.2 --timeout 2s
+        "#,
+    )
+    .await;
+}
+
+/// The phone `partitioned` has ID 1, and reaches only replica 1.
+const START_WITH_PARTITIONED_PHONE: &str = r#"
+    start_hosts
+    start_named_phone() {
+        phone=$1; xorcast token issue phone --phone-id $2 > $phone.token
+        start_phone --quota-bytes 0 --no-radio "${@:3}"
+    }
+    write_config_without() {
+        awk "/^phone_address/ && index(\"$1\", replica++) { sub(/127.0.0.1/, \"127.0.0.9\") } 1" cluster.toml > $2
+    }
+    wait_for_connections() {
+        for index in 0 1 2; do
+            wait_until "call_api ${replica_urls[index]}/metrics | grep -x 'xorcast_connected_phones $1'"; shift
+        done
+    }
+    xorcast phase live
+    write_config_without 0,2 partitioned.toml
+    start_named_phone partitioned 1 --config partitioned.toml
+    partitioned_pid=$phone_pid
+"#;
+
+/// journal/bug-move-counts-dead-connections.md. A stopped process with the same ID holds the dead connections.
+#[tokio::test]
+async fn replica_with_only_dead_connections_is_no_replacement_for_a_move() {
+    let script = r#"
+        write_config_without 1 dead.toml
+        start_named_phone dead 1 --config dead.toml
+        wait_for_connections 1 1 1
+        kill -STOP $phone_pid
+        expect_error 'a phone to reach replica 0' xorcast config move replica 1 127.0.0.2 --timeout 4s
+        kill -CONT $phone_pid; stop_process $phone_pid
+        xorcast phase closed
+        xorcast config move replica 1 127.0.0.2
+        wait ${pids[coordinator-1]}
+    "#;
+    run_cluster_script(&[START_WITH_PARTITIONED_PHONE, script].concat()).await;
+}
+
+/// journal/bug-move-ignores-half-of-a-cell.md
+#[tokio::test]
+async fn only_replica_of_half_a_cell_does_not_move() {
+    let script = r#"
+        start_named_phone connected 2
+        wait_for_connections 1 2 1
+        expect_error 'a phone to reach replica 0' xorcast config move replica 1 127.0.0.2 --timeout 4s
+        xorcast config move replica 2 127.0.0.2
+        wait ${pids[coordinator-2]}
+    "#;
+    run_cluster_script(&[START_WITH_PARTITIONED_PHONE, script].concat()).await;
+}
+
+/// journal/bug-suspended-phones-block-move.md
+#[tokio::test]
+async fn replica_with_every_running_phone_is_a_replacement_for_a_move() {
+    let script = r#"
+        start_named_phone running 2; start_named_phone suspended 3
+        wait_for_connections 2 3 2
+        kill -STOP $partitioned_pid $phone_pid
+        for index in 0 2; do
+            stop_process ${pids[coordinator-$index]}; start_server coordinator-$index; wait_for_replica $index
+        done
+        wait_for_connections 1 3 1
+        xorcast config move replica 1 127.0.0.2 --timeout 30s
+        wait ${pids[coordinator-1]}
+        kill -CONT $partitioned_pid $phone_pid; stop_process $partitioned_pid; stop_process $phone_pid
+    "#;
+    run_cluster_script(&[START_WITH_PARTITIONED_PHONE, script].concat()).await;
+}
+
 /// Starts a second phone, whose request stays open because it reaches no origin.
 const OPEN_STALLED_REQUEST: &str = r#"
     watch_clip goal --retry 20
