@@ -4,7 +4,7 @@ State: open
 
 Stress sweeps had found four such seeds, which `workload stress` filed as outside the envelope: `random-combinations` 60120, 409087 and
 409162, and `random-crowds` 300115. One to five sharers are left, and waits reach 35 s. A [later sweep](cost-of-fixes.md#stress-sweep) added `random-combinations` 4000302.
-Another added `random-combinations` 12001213, which is not stored or analyzed below: 7 sharers are left instead of 13, and 8 requests are late (7 with 0.3.0).
+Another added `random-combinations` 12001213, which the table omits: at 12.9 s, 7 sharers are left instead of 13, and 8 requests are late (7 with 0.3.0).
 
 **Cause.** Admission and placement count on the mean number of survivors, although each sharer leaves independently: of 14, 4.6 ± 1.8 remain.
 The origin then needs longer than the deadline for what was accepted, so only a refusal helps.
@@ -33,5 +33,6 @@ many feasible requests for a loss beyond the configured one, so it was not kept.
 **What is covered.** A deployed venue now tolerates at least one cell outage, and the four seeds pass with that reserve; 300115 then serves nothing.
 `workload stress` reports any late request of an unchanged preset as `FAILED` again.
 
-**Tests** (xorcast-sim). `small_cell_that_loses_more_than_its_share_of_the_sharers_makes_no_request_late` is expected to fail.
+**Tests** (xorcast-sim). `small_cell_that_loses_more_than_its_share_of_the_sharers_makes_no_request_late` is expected to fail, as is `small_cell_with_more_opt_outs_than_tolerated_makes_no_request_late` for the two later seeds.
+`small_cell_has_no_late_request_if_its_sharer_loss_is_tolerated` passes for those two with `tolerated_sharer_loss = 0.85`.
 `outage_reserve_covers_a_small_cell_that_loses_most_of_its_sharers` passes for the three that serve requests.

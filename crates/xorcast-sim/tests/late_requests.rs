@@ -60,6 +60,23 @@ fn small_cell_that_loses_more_than_its_share_of_the_sharers_makes_no_request_lat
     assert!(late_seeds.is_empty(), "known bug: a small cell has late requests with the seeds {late_seeds:?}");
 }
 
+/// Both cells lose less than 85% of their forecast sharers.
+#[test]
+fn small_cell_has_no_late_request_if_its_sharer_loss_is_tolerated() {
+    ["small-cell-4000302", "small-cell-12001213"].into_par_iter().for_each(|name| {
+        let workload = load_workload(name, &["tolerated_sharer_loss=0.85".to_owned()]);
+        assert_promises_and_share(&workload, Scheme::Coded, 1, 0.15, name);
+    });
+}
+
+#[test]
+#[should_panic(expected = "known bug: a small cell")]
+fn small_cell_with_more_opt_outs_than_tolerated_makes_no_request_late() {
+    let is_late = |name| has_late_request(&load_workload(name, &[]));
+    let has_failed = ["small-cell-4000302", "small-cell-12001213"].into_par_iter().any(is_late);
+    assert!(!has_failed, "known bug: a small cell has late requests after opt-outs beyond tolerated_sharer_loss");
+}
+
 #[test]
 fn resume_that_a_partition_has_delayed_postpones_no_request() {
     assert_workload("stale-resume-3000246", 0.6);
