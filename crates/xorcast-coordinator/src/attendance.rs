@@ -3,11 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use xorcast_control::Command;
-use xorcast_net::{Claims, get_timestamp};
+use xorcast_net::{Claims, Scope, ServerRole, Token, build_https_client, get_timestamp};
+use xorcast_proto::ReplicaIndex;
 
 use crate::context::Context;
 
+pub const ATTENDANCE_PATH: &str = "/v1/attendance-barrier";
+const TOKEN_LIFETIME: Duration = Duration::from_secs(60);
 const RECORD_INTERVAL: Duration = Duration::from_millis(500);
 /// The dashboard must also answer while commits stall.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -31,15 +35,38 @@ pub fn record_revoked_phone(context: &Context, claims: Claims) {
     }
 }
 
-/// A new period counts no phone until it is recorded again, so a query of the expected phones calls this first.
+/// Waits until the local state has the connected phones of every reachable replica. A new period counts no phone until
+/// it is recorded again, so a query of the expected phones calls this first.
 pub async fn wait_for_attendance(context: &Context) {
-    let commit_all = async { while context.has_majority() && commit_unrecorded_phones(context).await {} };
+    let get_period = || context.venue.read_state().get_attendance_period();
+    let commit_all = async {
+        let mut recorded_period = None;
+        while context.has_majority() && recorded_period != Some(get_period()) {
+            recorded_period = Some(get_period());
+            let peers = context.replica_view.borrow().reachable_peers.clone();
+            let peer_commits = join_all(peers.into_iter().map(|peer| request_peer_commit(context, peer)));
+            tokio::join!(commit_connected_phones(context), peer_commits);
+            context.proposer.commit_barrier().await;
+        }
+    };
     _ = tokio::time::timeout(COMMIT_TIMEOUT, commit_all).await;
-    if context.config.replicas_per_phone.is_some() {
-        // The other replicas record their phones by themselves.
-        let elapsed = get_timestamp() - context.venue.read_state().get_match_end_time();
-        tokio::time::sleep((2 * RECORD_INTERVAL).saturating_sub(elapsed)).await;
+}
+
+/// Makes `peer` run [`commit_connected_phones`]. Returns `None` if the request fails or the peer's heartbeats stop.
+async fn request_peer_commit(context: &Context, peer: ReplicaIndex) -> Option<()> {
+    let (config, mut views) = (context.get_latest_config(), context.replica_view.subscribe());
+    let token = Token::issue(Claims::new(Scope::Viewer, TOKEN_LIFETIME), &context.secrets.token_key);
+    let client = build_https_client(&config, ServerRole::Coordinator, Some(&token)).ok()?;
+    let url = config.coordinators.get(usize::from(peer.0))?.api_address.format_url(ATTENDANCE_PATH);
+    tokio::select! {
+        response = client.get(url).send() => response.ok()?.error_for_status().ok().map(drop),
+        _ = views.wait_for(|view| !view.reachable_peers.contains(&peer)) => None,
     }
+}
+
+/// Commits all of this replica's unrecorded phones.
+pub async fn commit_connected_phones(context: &Context) {
+    while context.has_majority() && commit_unrecorded_phones(context).await {}
 }
 
 /// Returns whether a commit has succeeded that can have left connected phones unrecorded.

@@ -17,7 +17,7 @@ use crate::TokenIds;
 const DEPARTURE_DURATION: Duration = Duration::from_hours(3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-struct Period {
+pub struct Period {
     /// The number of the latest match that has ended, or 0.
     match_number: u64,
     has_crowd_departed: bool,
@@ -32,7 +32,7 @@ pub(super) struct Attendance {
 }
 
 impl VenueState {
-    fn get_period(&self) -> Period {
+    pub fn get_attendance_period(&self) -> Period {
         let match_number = self.totals.history.get_last_match().map_or(0, |record| record.number);
         Period { match_number, has_crowd_departed: match_number == self.attendance.departed_match_number }
     }
@@ -40,7 +40,8 @@ impl VenueState {
     /// Returns whether a [`crate::Command::RecordAttendance`] at `now` begins a period.
     pub fn is_attendance_period_over(&self, now: Timestamp) -> bool {
         let last_viewer_at = self.totals.history.get_last_match().and_then(|record| record.last_viewer_at);
-        !self.get_period().has_crowd_departed && last_viewer_at.is_none_or(|time| now - time >= DEPARTURE_DURATION)
+        !self.get_attendance_period().has_crowd_departed
+            && last_viewer_at.is_none_or(|time| now - time >= DEPARTURE_DURATION)
     }
 
     pub fn get_match_end_time(&self) -> Timestamp {
@@ -52,20 +53,20 @@ impl VenueState {
     }
 
     pub fn is_attendance_recorded(&self, phone: PhoneId, token_ids: TokenIds) -> bool {
-        self.attendance.connections.get(&phone) == Some(&(self.get_period(), token_ids))
+        self.attendance.connections.get(&phone) == Some(&(self.get_attendance_period(), token_ids))
     }
 
     pub(super) fn record_attendance(&mut self, now: Timestamp, phones: &[(PhoneId, TokenIds)]) {
         if self.is_attendance_period_over(now) {
-            self.attendance.departed_match_number = self.get_period().match_number;
+            self.attendance.departed_match_number = self.get_attendance_period().match_number;
         }
-        let period = self.get_period();
+        let period = self.get_attendance_period();
         self.attendance.connections.extend(phones.iter().map(|&(phone, token_ids)| (phone, (period, token_ids))));
     }
 
     /// Before the first match, an enrolment alone shows that a phone has connected in the current period.
     pub(super) fn list_expected_phones(&self) -> impl Iterator<Item = (PhoneId, &PhoneEntry)> {
-        let current_period = self.get_period();
+        let current_period = self.get_attendance_period();
         let is_expected = move |phone: &PhoneId| match self.attendance.connections.get(phone) {
             Some((period, (token_id, group_id))) => {
                 *period == current_period

@@ -63,6 +63,7 @@ fn build_router(context: Arc<Context>) -> Router {
         (dashboard::STATISTICS_PATH, get(dashboard::get_statistics), Monitor, Any),
         (xorcast_api::DASHBOARD_PATH, get(dashboard::get_page), View, CaughtUp),
         ("/v1/readiness", get(status::get_cell_readiness), View, Linearizable),
+        (crate::attendance::ATTENDANCE_PATH, get(status::commit_attendance), View, Linearizable),
         ("/v1/status", get(status::get_status), Monitor, CaughtUp),
         ("/v1/placement", get(status::get_placement_progress), View, Linearizable),
         ("/v1/demand", get(requests::list_demand), View, Linearizable),

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::HeaderMap;
+use futures_util::FutureExt;
 use xorcast_api::{OriginPolicy, Phase, PhonePlacement, PlacementProgress, ReplicaStatus, Status};
 use xorcast_control::CommandError;
 use xorcast_net::{get_timestamp, has_same_protocol};
@@ -13,8 +14,8 @@ use xorcast_proto::PhoneId;
 
 use super::access::require_ready;
 use super::error::HttpError;
-use super::handler::{ContextState, JsonResult, query_state};
-use crate::attendance::wait_for_attendance;
+use super::handler::{ContextState, JsonResult, query_state, wait_for_commit};
+use crate::attendance::{commit_connected_phones, wait_for_attendance};
 use crate::context::Context;
 use crate::origin_tokens::list_token_problems;
 use crate::problems::{describe_version, list_origin_versions, list_server_problems};
@@ -72,6 +73,10 @@ pub fn build_status(context: &Context) -> Status {
         is_clock_wrong: context.clock_state.borrow().is_wrong(),
         is_commit_stalled: context.is_commit_stalled.load(Ordering::Relaxed),
     }
+}
+
+pub async fn commit_attendance(State(context): ContextState) -> JsonResult<()> {
+    wait_for_commit(commit_connected_phones(&context).map(Some)).await.map(Json)
 }
 
 pub async fn get_placement_progress(State(context): ContextState) -> JsonResult<PlacementProgress> {

@@ -66,9 +66,8 @@ async fn closing_between_matches_ends_no_match() {
     .await;
 }
 
-/// See journal/bug-readiness-lags-with-replicas-per-phone.md. Each match shows the bug unless a periodic record intervenes.
+/// See journal/bug-readiness-lags-with-replicas-per-phone.md. A periodic record can hide an omission in one match.
 #[tokio::test]
-#[should_panic(expected = "known bug: readiness omits a connected phone (status 1)")]
 async fn every_replica_counts_a_phone_that_connects_to_only_two() {
     run_cluster_script(
         r#"
@@ -85,8 +84,27 @@ async fn every_replica_counts_a_phone_that_connects_to_only_two() {
             xorcast phone --token-file phone.token --data-directory phone --no-radio > phone.events & phone_pid=$!
             until grep -q 'replica_count.:[12]' phone.events; do sleep 0.01; done
             call_api ${replica_urls[2]}/v1/readiness > readiness.json
-            grep 'enrolled_phone_count.:1' readiness.json || { echo "known bug: readiness omits a connected phone (status $?)"; false; }
+            grep 'enrolled_phone_count.:1' readiness.json || { echo "readiness omits a connected phone (status $?)"; false; }
         done
+        "#,
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn readiness_answers_while_a_replica_is_paused_or_dead() {
+    run_cluster_script(
+        r#"
+        sed -i '1i replicas_per_phone = 2' cluster.toml
+        start_cluster
+        start_phone --no-radio
+        wait_until "xorcast readiness | grep '1 of 1 phones complete'"
+        follower=$(xorcast status | awk '/^[12] .*follower/ { index_text = $1 } END { print index_text }')
+        for signal in STOP KILL; do
+            kill -$signal ${replica_pids[$follower]}
+            call_api --max-time 5 ${replica_urls[0]}/v1/readiness | grep 'enrolled_phone_count.:1'
+        done
+        wait ${replica_pids[$follower]} || true
         "#,
     )
     .await;
