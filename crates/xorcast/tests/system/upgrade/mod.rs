@@ -127,7 +127,7 @@ async fn cluster_of_0_3_0_restarts_without_downloading_a_piece() {
 
 /// Revokes one of two phones that have not reconnected to a cluster without a recorded match, and then runs
 /// `later_script`. Returns the number of phones that `readiness` counts.
-async fn count_phones_after_revocation(later_script: &str) -> Value {
+async fn count_phones_after_revocation(is_revoked_by_id: bool, later_script: &str) -> Value {
     let _permit = crate::acquire_cluster_permit().await;
     let directory = extract_archive("0.1.0");
     assign_free_ports(directory.path());
@@ -136,10 +136,14 @@ async fn count_phones_after_revocation(later_script: &str) -> Value {
         xorcast origin &
         xorcast token recover > secrets/operator.token
         until xorcast readiness | grep ' of 2 phones'; do sleep 0.2; done
-        xorcast token revoke --file phone-1.token
     "#;
+    let token = xorcast_net::Token::load(&directory.path().join("phone-1.token")).unwrap();
+    let revocation = match is_revoked_by_id {
+        true => format!("xorcast token revoke {}", token.read_unverified_claims().unwrap().id),
+        false => "xorcast token revoke --file phone-1.token".to_owned(),
+    };
     let last_script = "xorcast readiness --json > readiness.json; kill $(jobs -pr); wait";
-    run_script(directory.path(), &[script, later_script, last_script].join("\n"));
+    run_script(directory.path(), &[script, &revocation, later_script, last_script].join("\n"));
     let report: Value = serde_json::from_slice(&fs::read(directory.path().join("readiness.json")).unwrap()).unwrap();
     report["placement"]["enrolled_phone_count"].clone()
 }
@@ -150,14 +154,21 @@ async fn readiness_omits_a_revoked_phone_that_tries_to_reconnect() {
         xorcast phone --token-file phone-1.token --data-directory phone-1 --no-radio < /dev/null &
         timeout 30 bash -c "until xorcast readiness | grep ' of 1 phones'; do sleep 0.2; done" || true
     "#;
-    assert_eq!(count_phones_after_revocation(script).await, 1);
+    assert_eq!(count_phones_after_revocation(false, script).await, 1);
 }
 
 /// journal/bug-readiness-counts-phone-revoked-after-upgrade.md
 #[tokio::test]
-#[should_panic(expected = "known bug: readiness counts a revoked phone")]
 async fn readiness_omits_a_revoked_phone_that_stays_offline() {
-    assert_eq!(count_phones_after_revocation("").await, 1, "known bug: readiness counts a revoked phone");
+    assert_eq!(count_phones_after_revocation(false, "").await, 1, "readiness counts a revoked phone");
+}
+
+/// journal/bug-readiness-counts-phone-revoked-after-upgrade.md
+#[tokio::test]
+#[should_panic(expected = "known bug: readiness counts a phone that was revoked by ID")]
+async fn readiness_omits_an_offline_phone_that_was_revoked_by_id() {
+    let phone_count = count_phones_after_revocation(true, "").await;
+    assert_eq!(phone_count, 1, "known bug: readiness counts a phone that was revoked by ID");
 }
 
 #[tokio::test]
