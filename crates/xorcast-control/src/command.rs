@@ -169,6 +169,11 @@ pub enum Command {
     /// Gives stored contents the layouts that an origin remembers, unless a phone is enrolled.
     /// A content that the allocation lacks also gets the remembered amount.
     AdoptLayouts(Vec<xorcast_api::RecordedAllocation>),
+    /// Applies `command` only if exactly `match_number` matches have ended.
+    InMatch {
+        match_number: u64,
+        command: Box<Command>,
+    },
 }
 
 /// A token's ID and its group's ID. Revoking either revokes the token.
@@ -284,4 +289,6 @@ pub enum CommandError {
         xorcast_api::VERSION_CONFLICT_TEXT
     )]
     LaterTakedown { clip_id: String, version: u32 },
+    #[error("the command was proposed after {0} matches, and another has ended since")]
+    StaleMatch(u64),
 }

@@ -6,6 +6,11 @@ use xorcast_proto::timing::LEASE_DURATION;
 /// Limit on the difference between the rates of a phone's and a replica's clock.
 pub(crate) const MAX_CLOCK_DRIFT: f64 = 0.001;
 
+/// Returns a lower bound on a replica's time at the phone's time `now`. It was at least `time` at `observed_at`.
+pub(crate) fn extrapolate_time(now: Timestamp, (time, observed_at): (Timestamp, Timestamp)) -> Timestamp {
+    time + (now - observed_at).mul_f64(1.0 - MAX_CLOCK_DRIFT)
+}
+
 #[derive(Default)]
 pub(crate) struct PlannerClock {
     /// A lower bound on the planner's time, and the phone's time at which it held.
@@ -18,10 +23,8 @@ impl PlannerClock {
     /// Takes the planner's time in a message that the phone reads at `now`. Returns whether the message is timely,
     /// which it is unless it is older than [`LEASE_DURATION`].
     pub fn record_message(&mut self, now: Timestamp, sent_at: Timestamp) -> bool {
-        let extrapolate_time = |(time, observed_at): (Timestamp, Timestamp)| {
-            sent_at.max(time + (now - observed_at).mul_f64(1.0 - MAX_CLOCK_DRIFT))
-        };
-        let (planner_time, expires_at) = (self.reference.map_or(sent_at, extrapolate_time), sent_at + LEASE_DURATION);
+        let planner_time = self.reference.map_or(sent_at, |reference| sent_at.max(extrapolate_time(now, reference)));
+        let expires_at = sent_at + LEASE_DURATION;
         let is_timely = planner_time <= expires_at;
         if is_timely {
             *self = Self { reference: Some((planner_time, now)), lease_end: self.lease_end.max(expires_at) };

@@ -80,7 +80,8 @@ pub enum PhoneMessage {
     Superseded { cell: CellId, epoch: Epoch },
     /// To any one replica, repeated at another until `RequestsRecorded` answers. It holds the oldest unrecorded
     /// reports, and `sequence` is the number of the last one.
-    ReportRequests { sequence: u64, reports: Vec<RequestReport> },
+    /// `min_sent_at` is the phone's lower bound on the replicas' time at this transmission, or 0.
+    ReportRequests { sequence: u64, reports: Vec<RequestReport>, min_sent_at: Timestamp },
     /// Placement over the radio.
     Fill(crate::FillReport),
     /// To any one replica, repeated at another until `Catalog` answers.
@@ -190,6 +191,11 @@ pub enum CoordinatorMessage {
     },
     /// The phone answers with `Pong`. Unlike the answer to `Probe`, that causes no work for its cell.
     Ping,
+    /// Answers a `ReportRequests` whose time in the network can decide the match of a request. The phone repeats it
+    /// with a `min_sent_at` that it derives from `sent_at`.
+    RepeatReports {
+        sent_at: Timestamp,
+    },
 }
 
 impl PhoneMessage {

@@ -96,7 +96,10 @@ fn delivery_messages_match_their_vectors() {
         stage: RequestStage::Accepted(Rendition::Low),
         age_ms: 7,
     }];
-    assert_encoding(PhoneMessage::ReportRequests { sequence: 2, reports }, "0d 02 01 04 0161 03 0101 07");
+    assert_encoding(
+        PhoneMessage::ReportRequests { sequence: 2, reports, min_sent_at: Timestamp(9) },
+        "0d 02 01 04 0161 03 0101 07 09",
+    );
     assert_encoding(CoordinatorMessage::RequestsRecorded { sequence: 2 }, "0d 02");
 }
 

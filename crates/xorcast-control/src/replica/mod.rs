@@ -22,7 +22,7 @@ pub(crate) use lost_connections::LostConnectionBatch;
 use origin_monitor::OriginMonitor;
 use peer_returns::PeerReturns;
 use proposals::ProposalQueue;
-use reports::ReportBatcher;
+use reports::{ReportBatcher, ReportMessage};
 use xorcast_proto::{CellId, CoordinatorMessage, PhoneId, PhoneMessage, ReplicaIndex, Timestamp};
 
 use crate::{CellInput, Command, ControlConfig, Heartbeat, Output, PlannerSummary, ReplicaInput, Response, VenueState};
@@ -199,8 +199,10 @@ impl Replica {
                 Command::RecordPlacement { phone, sequence, is_full, holdings }
             }
             // A replica that is catching up does not know the catalog.
-            PhoneMessage::ReportRequests { sequence, reports } if self.detector.is_available => {
-                return self.reports.add_reports(now, phone, sequence, reports);
+            PhoneMessage::ReportRequests { sequence, reports, min_sent_at } if self.detector.is_available => {
+                return self
+                    .reports
+                    .add_reports(phone, ReportMessage { sequence, reports, min_sent_at, received_at: now });
             }
             _ => return,
         };
@@ -216,7 +218,7 @@ impl Replica {
         outputs: &mut Vec<Output>,
     ) {
         self.detector.commits.record_commit(now, serial);
-        self.reports.handle_commit(serial, outputs);
+        self.reports.handle_commit(serial, &response, outputs);
         match self.proposals.complete_proposal(now, serial, outputs) {
             Some((phone, Command::Enrol { ticket_cell, quota_bytes, options, .. })) => {
                 let enrolment = Enrolment { ticket_cell, quota_bytes, options };

@@ -1,6 +1,9 @@
 //! Commits the phones' reports about their requests, in batches that name no phone.
 //!
 //! It keeps no report beyond one attempt: a phone repeats its reports until `RequestsRecorded` answers.
+//!
+//! A message's time in the network is unknown, so it only bounds the time of a request. If the end of the last match
+//! lies between the bounds, the replica answers with `RepeatReports`, which narrows them to one round trip.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,7 +15,7 @@ use xorcast_proto::{
 };
 
 use super::proposals::ProposalQueue;
-use crate::{AnonymousReport, Command, ControlConfig, Output, VenueState};
+use crate::{AnonymousReport, Command, ControlConfig, Output, Response, VenueState};
 
 const BATCH_INTERVAL: Duration = Duration::from_millis(500);
 /// The next batch does not wait longer than this for the previous one's commit.
@@ -20,18 +23,34 @@ const COMMIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Bounds a log entry. Further phones wait for the next batch.
 const MAX_PHONES_PER_BATCH: usize = 512;
 
+/// A `ReportRequests`, which its phone sent between `min_sent_at` and `received_at`.
+pub(super) struct ReportMessage {
+    pub(super) sequence: u64,
+    pub(super) reports: Vec<RequestReport>,
+    pub(super) min_sent_at: Timestamp,
+    pub(super) received_at: Timestamp,
+}
+
+impl ReportMessage {
+    /// Returns whether a request can have been made both before and after `time`.
+    fn has_request_around(&self, time: Timestamp) -> bool {
+        let mut ages = self.reports.iter().map(|report| Duration::from_millis(report.age_ms.into()));
+        ages.any(|age| self.min_sent_at - age < time && time <= self.received_at - age)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct ReportBatcher {
-    /// Each phone's latest message with its arrival time. It repeats the unrecorded reports of the earlier ones.
-    waiting: BTreeMap<PhoneId, (Timestamp, u64, Vec<RequestReport>)>,
+    /// Each phone's latest message. It repeats the unrecorded reports of the earlier ones.
+    waiting: BTreeMap<PhoneId, ReportMessage>,
     /// The serial of the last batch, and the phones' sequence numbers in it.
     in_flight: Option<(u64, Vec<(PhoneId, u64)>)>,
     proposed_at: Timestamp,
 }
 
 impl ReportBatcher {
-    pub(super) fn add_reports(&mut self, now: Timestamp, phone: PhoneId, sequence: u64, reports: Vec<RequestReport>) {
-        self.waiting.insert(phone, (now, sequence, reports));
+    pub(super) fn add_reports(&mut self, phone: PhoneId, message: ReportMessage) {
+        self.waiting.insert(phone, message);
     }
 
     pub(super) fn handle_tick(
@@ -47,20 +66,30 @@ impl ReportBatcher {
             return;
         }
         let (mut reports, mut sequences) = (Vec::new(), Vec::new());
-        for (phone, (received_at, sequence, originals)) in
-            std::iter::from_fn(|| self.waiting.pop_first()).take(MAX_PHONES_PER_BATCH)
-        {
+        for (phone, message) in std::iter::from_fn(|| self.waiting.pop_first()).take(MAX_PHONES_PER_BATCH) {
+            if message.has_request_around(state.get_match_end_time()) {
+                outputs.push(Output::Phone { phone, message: CoordinatorMessage::RepeatReports { sent_at: now } });
+                continue;
+            }
+            let ReportMessage { sequence, reports: originals, received_at, .. } = message;
             // A report from a cell that does not exist is acknowledged too, so that it blocks no later one.
             let originals = originals.into_iter().filter(|report| report.cell.0 < config.parameters.cell_count);
             reports.extend(originals.map(|report| anonymize_report(config, state, phone, received_at, report)));
             sequences.push((phone, sequence));
         }
-        let command = Command::RecordRequests { replica: config.replica, now, reports };
+        if sequences.is_empty() {
+            return;
+        }
+        // `state` can lack the end of a match.
+        let command = Box::new(Command::RecordRequests { replica: config.replica, now, reports });
+        let command = Command::InMatch { match_number: state.get_match_number(), command };
         (self.in_flight, self.proposed_at) = (Some((proposals.propose_command(command, outputs), sequences)), now);
     }
 
-    pub(super) fn handle_commit(&mut self, serial: u64, outputs: &mut Vec<Output>) {
-        if let Some((_, sequences)) = self.in_flight.take_if(|(batch_serial, _)| *batch_serial == serial) {
+    pub(super) fn handle_commit(&mut self, serial: u64, response: &Response, outputs: &mut Vec<Output>) {
+        if let Some((_, sequences)) = self.in_flight.take_if(|(batch_serial, _)| *batch_serial == serial)
+            && *response == Response::Done
+        {
             outputs.extend(sequences.into_iter().map(|(phone, sequence)| Output::Phone {
                 phone,
                 message: CoordinatorMessage::RequestsRecorded { sequence },

@@ -212,6 +212,10 @@ impl VenueState {
                 self.totals.demand.follow_catalog(&self.catalog);
                 self.totals.record_reports(replica, now, reports);
             }
+            Command::InMatch { match_number, .. } if match_number != self.get_match_number() => {
+                return Err(CommandError::StaleMatch(match_number));
+            }
+            Command::InMatch { ref command, .. } => return Ok(self.apply(command)),
             Command::ReopenRequests { now, ref requests } => self.reopen_requests(now, requests),
             Command::RecordAttendance { now, ref phones } => self.record_attendance(now, phones),
             Command::CorrectTimes { now, deadline } => {

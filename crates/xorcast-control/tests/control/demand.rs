@@ -19,7 +19,11 @@ fn send_report(cluster: &mut Cluster, (phone, serial): (usize, u64), replica: us
     let cell = cluster.phones[phone].cell;
     let reports =
         vec![RequestReport { serial: RequestSerial(serial), clip_id: "clip-3".to_owned(), cell, stage, age_ms: 0 }];
-    cluster.send_message(phone, replica, PhoneMessage::ReportRequests { sequence: serial, reports });
+    cluster.send_message(
+        phone,
+        replica,
+        PhoneMessage::ReportRequests { sequence: serial, reports, min_sent_at: cluster.now },
+    );
     cluster.advance_ms(1200);
 }
 

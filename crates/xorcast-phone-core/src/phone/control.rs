@@ -158,6 +158,7 @@ impl Phone {
             CoordinatorMessage::Prefetch(grant) => return self.handle_prefetch_grant(now, *grant, outputs),
             CoordinatorMessage::SuspectSenders { senders } => return self.suspect_senders(now, &senders, outputs),
             CoordinatorMessage::RequestsRecorded { sequence } => return self.reporter.handle_recorded(now, sequence),
+            CoordinatorMessage::RepeatReports { sent_at } => return self.reporter.schedule_repetition(now, sent_at),
             CoordinatorMessage::Probe => return self.send_status(replica, outputs),
             CoordinatorMessage::CheckConnection { replica } => return self.send_status(replica, outputs),
             CoordinatorMessage::SetProgressPace(pace) => self.link.progress_pace = pace,
@@ -172,6 +173,7 @@ impl Phone {
                     return;
                 }
                 self.link.announcement_times = Some((sent_at, now));
+                self.reporter.replica_time = Some((sent_at, now));
                 self.link.planner_clock.record_message(now, sent_at);
             }
             CoordinatorMessage::Accepted(accepted) => self.handle_accepted(now, replica, *accepted, outputs),

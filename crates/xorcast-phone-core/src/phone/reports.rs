@@ -13,6 +13,7 @@ use xorcast_proto::{
 };
 
 use crate::RequestEvent;
+use crate::planner_clock::extrapolate_time;
 
 /// Playback cannot begin with less video than this.
 const INITIAL_BUFFER: Duration = Duration::from_secs(1);
@@ -21,6 +22,9 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(1500);
 const MAX_DOUBLING_COUNT: usize = 2;
 /// Further reports are dropped until the coordinator answers.
 const MAX_UNRECORDED_REPORTS: usize = 1024;
+/// No repetition orders a request and the end of a match that are within one round trip. Each `RepeatReports` therefore
+/// doubles a tolerance, from this value, that is added to `min_sent_at`.
+const MIN_CLOCK_TOLERANCE: Duration = Duration::from_millis(10);
 
 struct OpenRequest {
     serial: RequestSerial,
@@ -68,6 +72,9 @@ pub(super) struct RequestReporter {
     recorded_count: u64,
     send_at: Option<Timestamp>,
     unanswered_count: usize,
+    /// A replica's time in its latest message, and the phone's time at which it was read.
+    pub replica_time: Option<(Timestamp, Timestamp)>,
+    clock_tolerance: Duration,
 }
 
 impl RequestReporter {
@@ -156,6 +163,16 @@ impl RequestReporter {
         let Some(count) = sequence.checked_sub(self.recorded_count).filter(|&count| count > 0) else { return };
         self.recorded_count += self.unrecorded.drain(..self.unrecorded.len().min(count as usize)).len() as u64;
         (self.send_at, self.unanswered_count) = ((!self.unrecorded.is_empty()).then_some(now), 0);
+        self.clock_tolerance = Duration::ZERO;
+    }
+
+    /// Handles `RepeatReports`. The repetition does not count as a further attempt.
+    pub fn schedule_repetition(&mut self, now: Timestamp, sent_at: Timestamp) {
+        self.replica_time = Some((sent_at, now));
+        if self.unanswered_count > 0 {
+            (self.send_at, self.unanswered_count) = (Some(now), self.unanswered_count - 1);
+            self.clock_tolerance = self.clock_tolerance.saturating_mul(2).max(MIN_CLOCK_TOLERANCE);
+        }
     }
 
     pub fn get_timeout(&self) -> Option<Timestamp> {
@@ -174,6 +191,8 @@ impl RequestReporter {
         };
         let reports: Vec<_> = self.unrecorded.iter().take(MAX_REQUEST_REPORTS).map(add_age).collect();
         let sequence = self.recorded_count + reports.len() as u64;
-        Some((PhoneMessage::ReportRequests { sequence, reports }, self.unanswered_count - 1))
+        let replica_time = self.replica_time.map(|reference| extrapolate_time(now, reference));
+        let min_sent_at = replica_time.unwrap_or_default() + self.clock_tolerance;
+        Some((PhoneMessage::ReportRequests { sequence, reports, min_sent_at }, self.unanswered_count - 1))
     }
 }

@@ -9,7 +9,7 @@ use crate::fixture::*;
 fn take_reports(fixture: &mut Fixture) -> Vec<(u8, u64, Vec<RequestStage>)> {
     fixture.advance_time(Duration::ZERO);
     let select_reports = |(replica, message)| match message {
-        PhoneMessage::ReportRequests { sequence, reports } => {
+        PhoneMessage::ReportRequests { sequence, reports, .. } => {
             Some((replica, sequence, reports.iter().map(|report| report.stage).collect()))
         }
         _ => None,
@@ -104,4 +104,21 @@ fn failure_before_the_acceptance_is_not_late() {
     fixture.storage.is_full.store(true, std::sync::atomic::Ordering::Relaxed);
     fixture.start_download(1, &Clip::new(1, 4));
     assert_eq!(record_reports(&mut fixture), [RequestStage::Cancelled]);
+}
+
+/// journal/bug-retransmitted-report-in-next-match.md
+#[test]
+fn repeated_report_has_the_replicas_time_and_a_tolerance_that_doubles() {
+    let (mut fixture, sent_at) = (Fixture::new(), Timestamp(1 << 50));
+    fixture.request_clip(1);
+    fixture.advance_time(DECISION_TIMEOUT);
+    for tolerance_ms in [10, 20, 40] {
+        fixture.log.messages.clear();
+        fixture.send_message(0, CoordinatorMessage::RepeatReports { sent_at });
+        fixture.advance_time(Duration::ZERO);
+        let [(0, PhoneMessage::ReportRequests { min_sent_at, .. })] = fixture.log.messages[..] else {
+            panic!("expected one ReportRequests to replica 0: {:?}", fixture.log.messages)
+        };
+        assert_eq!(min_sent_at, sent_at + Duration::from_millis(tolerance_ms));
+    }
 }

@@ -203,7 +203,8 @@ impl CellModel {
                         let (clip_id, stage) = (String::new(), RequestStage::Late);
                         let reports =
                             vec![RequestReport { serial: SERIAL, clip_id, cell: CellId(0), stage, age_ms: 0 }];
-                        sender.send(&PhoneMessage::ReportRequests { sequence: 1, reports });
+                        let min_sent_at = xorcast_net::get_timestamp();
+                        sender.send(&PhoneMessage::ReportRequests { sequence: 1, reports, min_sent_at });
                     }
                 } else if (tick + *phone_index).is_multiple_of(progress_ticks) {
                     sender.send(&PhoneMessage::Progress(progress.clone()));
