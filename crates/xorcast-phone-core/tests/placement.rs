@@ -274,6 +274,27 @@ fn record_never_exceeds_the_cache_under_loss_reordering_and_restarts() {
     }
 }
 
+/// journal/bug-takedown-not-purged-under-load.md
+#[test]
+fn retirement_notice_evicts_after_its_report_at_any_step_of_a_fill_unless_an_assignment_supersedes_it() {
+    for (step_count, revision) in (1..12).flat_map(|step_count| [(step_count, 0), (step_count, 1)]) {
+        let mut model = Model::new(&[(1, 8000), (2, 7000), (3, 10)], 1.0);
+        (0..step_count).for_each(|_| _ = model.run_step());
+        let retired_contents = vec![ContentId(0)..ContentId(1), ContentId(2)..ContentId(3)];
+        let max_delay = Duration::from_secs(step_count % 2);
+        let notice = Box::new(xorcast_proto::RetirementNotice { retired_contents, revision, max_delay });
+        model.placement.handle_message(model.now, ReplicaIndex(0), CoordinatorMessage::ContentsRetired(notice));
+        while model.run_step() {
+            assert!(
+                model.record.iter().all(|(content, holding)| Some(&holding.prefix_length) <= model.stored.get(content))
+            );
+        }
+        model.complete_fill();
+        model.assigned.retain(|&content, _| content != ContentId(2) || revision < model.revision);
+        assert_eq!(model.stored, model.assigned, "step_count {step_count}, revision {revision}");
+    }
+}
+
 #[test]
 fn restarted_fill_downloads_only_the_missing_pieces() {
     let mut model = Model::new(&[(1, 8000), (2, 7000)], 1.0);

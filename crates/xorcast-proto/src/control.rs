@@ -196,6 +196,8 @@ pub enum CoordinatorMessage {
     RepeatReports {
         sent_at: Timestamp,
     },
+    /// Sent on connecting and on each change, while requests defer the next allocation.
+    ContentsRetired(Box<RetirementNotice>),
 }
 
 impl PhoneMessage {
@@ -209,6 +211,14 @@ impl CoordinatorMessage {
     pub fn get_order(&self) -> Option<&Order> {
         match self {
             Self::Order(order) | Self::DelayedOrder { order, .. } => Some(order),
+            _ => None,
+        }
+    }
+
+    pub fn get_retired_contents(&self) -> Option<&[Range<ContentId>]> {
+        match self {
+            Self::Assignment(assignment) => Some(&assignment.retired_contents),
+            Self::ContentsRetired(notice) => Some(&notice.retired_contents),
             _ => None,
         }
     }
@@ -277,6 +287,16 @@ pub struct Assignment {
     pub first_live_content: Option<ContentId>,
     /// The [`EnrolmentOptions::serial`] of the request that this answers.
     pub enrolment_serial: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetirementNotice {
+    /// See [`Assignment::retired_contents`].
+    pub retired_contents: Vec<Range<ContentId>>,
+    /// The allocation's revision. An assignment with a later one supersedes the notice.
+    pub revision: u64,
+    /// The phone deletes its completed copies at once, and starts to evict its pieces at a random time within this one.
+    pub max_delay: Duration,
 }
 
 /// What keeps an enrolment from costing the phone its cache.

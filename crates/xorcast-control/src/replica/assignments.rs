@@ -9,13 +9,9 @@ use xorcast_proto::{
     Assignment, CellId, CoordinatorMessage, EnrolmentOptions, FillGrant, ListingRevision, PhoneId, Role, Timestamp,
 };
 
+use super::notification_pass::NotificationPass;
 use crate::{ControlConfig, Output, SessionId, VenueState};
 
-/// Each notified phone asks for its assignment. A pass over many phones takes this many heartbeats: 4 s.
-const PASS_TICK_COUNT: usize = 80;
-const MIN_NOTIFICATIONS_PER_TICK: usize = 200;
-/// An overloaded replica notifies this many times fewer phones.
-const OVERLOAD_SLOWDOWN: usize = 5;
 /// Limit on [`AssignmentService::short_assignments`], each of which has 8 bytes per clip version.
 const MAX_SHORT_ASSIGNMENTS: usize = 2048;
 const FILL_GRANT_LIFETIME: Duration = Duration::from_secs(3600);
@@ -37,9 +33,7 @@ impl Enrolment {
 #[derive(Default)]
 pub(super) struct AssignmentService {
     pub(super) sessions: FxHashMap<PhoneId, SessionId>,
-    announced_revision: u64,
-    /// In descending order. All replicas notify in the same order, so their number does not multiply the rate.
-    unnotified_phones: Vec<PhoneId>,
+    pass: NotificationPass,
     /// Committed enrolments that the local state has not applied yet.
     unapplied_enrolments: BTreeMap<PhoneId, Enrolment>,
     /// The answers to `RefreshAssignment` by role and quota. Every cell has the same roles.
@@ -85,6 +79,11 @@ impl AssignmentService {
         });
     }
 
+    /// Call it when the retired versions change, which the end of a request does without a new revision.
+    pub(super) fn clear_short_assignments(&mut self) {
+        self.short_assignments.clear();
+    }
+
     /// The caller has checked that `state` has this enrolment.
     pub(super) fn answer_refresh(
         &mut self,
@@ -117,14 +116,7 @@ impl AssignmentService {
 
     pub(super) fn notify_phones(&mut self, state: &VenueState, is_overloaded: bool, outputs: &mut Vec<Output>) {
         let revision = state.get_allocation_revision();
-        // A pass ends before the next starts, so frequent changes starve no phone.
-        if self.unnotified_phones.is_empty() && std::mem::replace(&mut self.announced_revision, revision) != revision {
-            self.unnotified_phones.extend(self.sessions.keys());
-            self.unnotified_phones.sort_unstable_by_key(|&phone| std::cmp::Reverse(phone));
-        }
-        let count = (self.sessions.len() / PASS_TICK_COUNT).max(MIN_NOTIFICATIONS_PER_TICK);
-        let count = if is_overloaded { count / OVERLOAD_SLOWDOWN } else { count };
-        let batch = self.unnotified_phones.drain(self.unnotified_phones.len().saturating_sub(count)..);
+        let batch = self.pass.take_batch(revision, &self.sessions, is_overloaded);
         outputs.extend(batch.map(|phone| build_notification(phone, revision)));
     }
 }

@@ -66,8 +66,8 @@ impl LeaderDuties {
         if state.get_earliest_deadline().is_some_and(|deadline| now - deadline > 2 * REQUEST_RETENTION) {
             proposals.propose_command(Command::ExpireRequests { deadline_before: now - REQUEST_RETENTION }, outputs);
         }
-        let is_deferred = state.is_in_burst() || state.has_unallocated_retired_request();
-        let is_outdated = !state.is_allocation_current() || state.has_evictable_version();
+        let is_deferred = state.is_allocation_deferred();
+        let is_outdated = state.needs_allocation();
         // Requests that continue beyond the forecast burst can defer the allocation without limit.
         let burst_end = now + Duration::from_secs_f64(parameters.forecast_burst_s);
         self.repetition_due_at = is_outdated.then(|| self.repetition_due_at.unwrap_or(burst_end));

@@ -7,10 +7,12 @@ mod commit_monitor;
 mod detector;
 mod leader;
 mod lost_connections;
+mod notification_pass;
 mod origin_monitor;
 mod peer_returns;
 mod proposals;
 mod reports;
+mod retirements;
 
 use std::sync::Arc;
 
@@ -23,6 +25,7 @@ use origin_monitor::OriginMonitor;
 use peer_returns::PeerReturns;
 use proposals::ProposalQueue;
 use reports::{ReportBatcher, ReportMessage};
+use retirements::RetirementNotifier;
 use xorcast_proto::{CellId, CoordinatorMessage, PhoneId, PhoneMessage, ReplicaIndex, Timestamp};
 
 use crate::{CellInput, Command, ControlConfig, Heartbeat, Output, PlannerSummary, ReplicaInput, Response, VenueState};
@@ -36,6 +39,7 @@ pub struct Replica {
     leader_duties: LeaderDuties,
     origin_monitor: OriginMonitor,
     reports: ReportBatcher,
+    retirements: RetirementNotifier,
 }
 
 impl Replica {
@@ -50,6 +54,7 @@ impl Replica {
             leader_duties: LeaderDuties::default(),
             origin_monitor: OriginMonitor::new(now),
             reports: ReportBatcher::default(),
+            retirements: RetirementNotifier::default(),
         }
     }
 
@@ -88,6 +93,7 @@ impl Replica {
             ReplicaInput::Connected { phone, session } => {
                 self.detector.lost_connections.unreported_phones.remove(&phone);
                 self.assignments.add_session(state, phone, session, outputs);
+                outputs.extend(self.retirements.build_notification(phone));
             }
             ReplicaInput::ConnectionLost { phone, session } => {
                 if self.assignments.sessions.get(&phone) == Some(&session) {
@@ -135,7 +141,13 @@ impl Replica {
             self.detector.commits.record_probe(now, serial);
         }
         self.assignments.handle_tick(now, &self.config, state, outputs);
-        self.assignments.notify_phones(state, self.is_overloaded(now), outputs);
+        let is_overloaded = self.is_overloaded(now);
+        self.assignments.notify_phones(state, is_overloaded, outputs);
+        // An outdated state can lack a request that has been reopened.
+        match self.detector.is_available && self.detector.has_majority(now) {
+            true => self.retirements.notify_phones(now, state, &mut self.assignments, is_overloaded, outputs),
+            false => self.retirements = RetirementNotifier::default(),
+        }
         self.reports.handle_tick(now, &self.config, state, &mut self.proposals, outputs);
         if self.detector.is_leader {
             let is_relayed = |origin_index| self.detector.is_origin_reporting_to_peer(now, origin_index);

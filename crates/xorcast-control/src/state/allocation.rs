@@ -94,6 +94,14 @@ impl VenueState {
         self.open_requests.len() * BURST_PHONES_PER_REQUEST > phone_count
     }
 
+    pub(crate) fn is_allocation_deferred(&self) -> bool {
+        self.is_in_burst() || self.has_unallocated_retired_request()
+    }
+
+    pub(crate) fn needs_allocation(&self) -> bool {
+        !self.is_allocation_current() || self.has_evictable_version()
+    }
+
     /// Returns whether the allocation has a retired version whose requests have all ended.
     pub(crate) fn has_evictable_version(&self) -> bool {
         let contents = self.get_allocation().clips.iter().map(|clip| clip.layout.content);

@@ -158,6 +158,24 @@ impl FillPlan {
         }
     }
 
+    /// Cancels the downloads of `retired_contents`, removes them from `inventory` and appends them to `evictions`.
+    /// Returns whether a download was cancelled.
+    pub fn remove_contents(
+        &mut self,
+        retired_contents: &[Range<ContentId>],
+        inventory: &mut Inventory,
+        evictions: &mut Vec<(ContentId, u32)>,
+    ) -> bool {
+        let is_retired = |content| retired_contents.iter().any(|range| range.contains(&content));
+        self.surplus.retain(|&(content, _)| !is_retired(content));
+        let stored_contents = inventory.list_contents().into_iter().filter(|&content| is_retired(content));
+        self.surplus.extend(stored_contents.map(|content| (content, 0)));
+        self.evict_surplus(is_retired, inventory, evictions);
+        let range_count = self.queue.len();
+        self.queue.retain(|queued| !is_retired(queued.range.entry.layout.content));
+        self.queue.len() < range_count
+    }
+
     fn evict_surplus(
         &mut self,
         is_evicted: impl Fn(ContentId) -> bool,

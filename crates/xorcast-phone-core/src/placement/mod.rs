@@ -12,12 +12,13 @@ mod exchange;
 mod fill;
 mod inventory;
 mod radio;
+mod retirement;
 
 use std::time::Duration;
 
 use xorcast_proto::{
     Assignment, CellId, ContentId, CoordinatorMessage, EnrolmentOptions, Geometry, Holding, PhoneMessage, PieceIndex,
-    ReplicaIndex, Role, Timestamp,
+    ReplicaIndex, RetirementNotice, Role, Timestamp,
 };
 use xorcast_radio_core::RadioCommand;
 
@@ -117,6 +118,9 @@ pub struct Placement {
     enrol_at: Option<Timestamp>,
     /// An assignment takes effect between downloads.
     next_assignment: Option<Box<Assignment>>,
+    /// Takes effect after `retire_at`, between downloads, and after any assignment that can be older.
+    retirement: Option<Box<RetirementNotice>>,
+    retire_at: Option<Timestamp>,
     /// Executed when no change is unrecorded.
     evictions: Vec<(ContentId, u32)>,
     is_fill_allowed: bool,
@@ -161,6 +165,8 @@ impl Placement {
             recorded_report: None,
             enrol_at: Some(Timestamp(0)),
             next_assignment: None,
+            retirement: None,
+            retire_at: None,
             evictions: Vec::new(),
             is_fill_allowed: true,
             is_downloading: false,
@@ -174,10 +180,17 @@ impl Placement {
 
     /// Returns whether `message` belongs to [`Self::handle_message`].
     pub fn is_placement_message(message: &CoordinatorMessage) -> bool {
-        use CoordinatorMessage::{AllocationChanged, Assignment, Fill, PlacementRecorded, PlacementRejected};
+        use CoordinatorMessage::{
+            AllocationChanged, Assignment, ContentsRetired, Fill, PlacementRecorded, PlacementRejected,
+        };
         matches!(
             message,
-            Assignment(_) | Fill(_) | AllocationChanged { .. } | PlacementRecorded { .. } | PlacementRejected { .. }
+            Assignment(_)
+                | ContentsRetired(_)
+                | Fill(_)
+                | AllocationChanged { .. }
+                | PlacementRecorded { .. }
+                | PlacementRejected { .. }
         )
     }
 
@@ -246,6 +259,7 @@ impl Placement {
                 (self.role, self.revision, self.is_full_report_due) = (None, 0, true);
                 self.schedule_enrolment(now, MAX_ENROLMENT_DELAY);
             }
+            CoordinatorMessage::ContentsRetired(notice) => self.schedule_retirement(now, notice),
             CoordinatorMessage::Fill(command) => self.handle_fill_command(now, replica, command),
             _ => {}
         }
@@ -258,6 +272,7 @@ impl Placement {
             && !self.is_fraction_lowered
             && self.next_assignment.is_none()
             && self.evictions.is_empty()
+            && !self.is_retirement_due()
     }
 
     /// Ends a [`PlacementOutput::Download`] of which the first `stored_piece_count` pieces are verified and synced.
@@ -308,7 +323,8 @@ impl Placement {
         } else {
             self.exchange.next_timeout()
         };
-        exchange_timeout.into_iter().chain(self.radio.repeat_demand_at).chain(self.radio.grace_period_ends_at).min()
+        let timeouts = [exchange_timeout, self.retire_at, self.radio.repeat_demand_at, self.radio.grace_period_ends_at];
+        timeouts.into_iter().flatten().min()
     }
 
     pub fn get_progress(&self) -> FillProgress {
@@ -335,6 +351,7 @@ impl Placement {
         if let Some(assignment) = self.next_assignment.take_if(|_| !self.is_downloading) {
             self.apply_assignment(now, *assignment);
         }
+        self.poll_retirement(now);
         let is_assignment_due = self.role.is_none() || self.exchange.is_enrolling() || self.next_assignment.is_some();
         if self.is_repair_due && !self.is_match_live && !is_assignment_due && self.enrol_at.is_none() {
             self.schedule_enrolment(now, MAX_ENROLMENT_DELAY);

@@ -179,6 +179,7 @@ impl CacheWriter {
                 };
                 tokio::select! {
                     download = transfer => break download,
+                    () = self.driver.wait_for_due_retirement() => return Ok(()),
                     Ok(()) = self.network_changes.changed() => client = self.create_client()?,
                 }
             };

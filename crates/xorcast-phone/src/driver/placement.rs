@@ -1,7 +1,7 @@
 //! The driver of the placement state machine, and the scrubber.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
@@ -20,6 +20,7 @@ use crate::{FillError, PhoneOptions, PlacementRecord};
 
 /// After a scrub, the next one waits this many times its duration, so a failing disk cannot occupy the phone.
 const SCRUB_PAUSE_FACTOR: u32 = 4;
+const RETIREMENT_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) struct PlacementState {
     machine: Placement,
@@ -146,6 +147,12 @@ impl Driver {
         state.uncommitted_bytes += byte_count;
         self.update_status(|status| status.fill.stored_bytes += byte_count);
         state.machine.is_download_permitted()
+    }
+
+    pub(super) async fn wait_for_due_retirement(&self) {
+        while !self.placement.lock().machine.is_retirement_due() {
+            tokio::time::sleep(RETIREMENT_POLL_INTERVAL).await;
+        }
     }
 
     pub(super) fn finish_batch(&self, is_from_radio: bool, progress: BatchProgress, has_failed: bool) {
