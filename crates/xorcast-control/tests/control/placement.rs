@@ -314,11 +314,9 @@ fn takedown_reaches_the_phones_once_while_other_requests_defer_the_allocation() 
 
 /// journal/bug-takedown-not-purged-under-load.md
 #[test]
-#[should_panic(expected = "known bug: requests for another clip delay the deletion")]
 fn takedown_reaches_the_phones_within_one_deadline_despite_other_requests() {
     let mut cluster = Cluster::start();
     cluster.state.apply(&Command::SetPhase(Phase::Live));
-    let revision = cluster.state.get_allocation_revision() + 1;
     for serial in 1..=cluster.parameters.get_deadline().as_secs() + 1 {
         cluster.send_request(0, serial, "clip-21");
         cluster.advance_ms(500);
@@ -328,6 +326,26 @@ fn takedown_reaches_the_phones_within_one_deadline_despite_other_requests() {
         }
         cluster.advance_ms(500);
     }
-    let is_notified = cluster.phones[0].inbox.contains(&CoordinatorMessage::AllocationChanged { revision });
-    assert!(is_notified, "known bug: requests for another clip delay the deletion");
+    assert_eq!(list_notified_contents(&cluster), [20], "requests for another clip delay the deletion");
+}
+
+/// Lists the distinct content IDs in the retirement notices that phone 0 has received.
+fn list_notified_contents(cluster: &Cluster) -> Vec<u32> {
+    let ranges = cluster.phones[0].inbox.iter().filter_map(CoordinatorMessage::get_retired_contents).flatten();
+    std::collections::BTreeSet::from_iter(ranges.flat_map(|range| range.start.0..range.end.0)).into_iter().collect()
+}
+
+#[test]
+fn retirement_notice_omits_a_version_until_its_requests_end() {
+    let mut cluster = Cluster::start();
+    cluster.state.apply(&Command::SetPhase(Phase::Live));
+    cluster.send_request(0, 1, "clip-20");
+    cluster.send_request(0, 2, "clip-21");
+    cluster.advance_ms(500);
+    cluster.state.apply(&Command::TakeDown { clip_ids: vec!["clip-19".into(), "clip-20".into()] });
+    cluster.advance_ms(2000);
+    assert_eq!((cluster.state.count_open_requests(), list_notified_contents(&cluster)), (2, vec![19]));
+    cluster.send_to_planner(0, PhoneMessage::Close { serial: RequestSerial(1) });
+    cluster.advance_ms(2000);
+    assert_eq!((cluster.state.count_open_requests(), list_notified_contents(&cluster)), (1, vec![19, 20]));
 }
