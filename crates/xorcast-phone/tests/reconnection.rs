@@ -173,3 +173,31 @@ async fn idle_phone_without_a_radio_link_tests_its_connection_before_the_match()
         result.expect("known bug: the idle phone has sent no status");
     }
 }
+
+/// journal/bug-idle-phone-without-radio-misses-catalog.md
+#[tokio::test]
+async fn phone_without_a_radio_link_tests_its_connection_while_the_app_uses_the_catalog() {
+    let check_probes = async |is_subscribed: bool| {
+        let directory = tempfile::tempdir().unwrap();
+        let (phone, setup, [listener, _]) = start_phone(directory.path()).await;
+        let acceptor = Acceptor::new(&setup.config, &setup.coordinator.tls).unwrap();
+        let (_, mut reader, mut writer) = loop {
+            if let Ok(connection) = acceptor.accept(listener.accept().await.unwrap().0, 1 << 20, Ok).await {
+                break connection;
+            }
+        };
+        let summary = ListingSummary { digest: Listing::default().compute_digest(), ..Default::default() };
+        writer.send(&CoordinatorMessage::Catalog(Box::new(CatalogMessage::Summary(summary)))).await.unwrap();
+        let (catalog, mut events) = (phone.get_catalog(), None);
+        // The first status follows the handshake.
+        for _ in 0..3 {
+            let receive_status = async { while !matches!(reader.receive().await.unwrap(), PhoneMessage::Status(_)) {} };
+            timeout(Duration::from_secs(25), receive_status).await.expect("the phone has sent no status");
+            match is_subscribed {
+                true => _ = events.get_or_insert_with(|| catalog.subscribe()),
+                false => drop(catalog.list_clips()),
+            }
+        }
+    };
+    tokio::join!(check_probes(true), check_probes(false));
+}

@@ -37,8 +37,15 @@ pub struct CatalogEvents {
     events: VecDeque<CatalogEvent>,
 }
 
+impl Drop for CatalogEvents {
+    fn drop(&mut self) {
+        self.catalog.0.subscriber_count.send_modify(|count| *count -= 1);
+    }
+}
+
 impl CatalogEvents {
     pub(super) fn new(catalog: Catalog) -> Self {
+        catalog.0.subscriber_count.send_modify(|count| *count += 1);
         Self { state: catalog.0.state.subscribe(), listing: catalog.get_listing(), catalog, events: VecDeque::new() }
     }
 

@@ -16,7 +16,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures_util::stream::{self, Stream};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use xorcast_coding::Listing;
 use xorcast_proto::{ListedClip, ListedFile, ListingRevision, ListingSummary, PieceMap, Rendition};
 
@@ -41,6 +41,10 @@ struct Shared {
     replicas: watch::Sender<Replicas>,
     poster_requests: PosterRequests,
     currency: Currency,
+    /// Counts the [`CatalogEvents`] that exist.
+    subscriber_count: watch::Sender<usize>,
+    /// Signals that the app has read the listing.
+    listing_read: Notify,
     store: CatalogStore,
     storage: Weak<DiskStorage>,
     registry: Arc<Registry>,
@@ -67,6 +71,8 @@ impl Catalog {
             replicas: watch::Sender::default(),
             poster_requests: PosterRequests::default(),
             currency: Currency::default(),
+            subscriber_count: watch::Sender::default(),
+            listing_read: Notify::new(),
             store,
             storage: Arc::downgrade(storage),
             registry: registry.clone(),
@@ -75,12 +81,14 @@ impl Catalog {
 
     /// Returns the clips in the order of their IDs, without waiting for the network.
     pub fn list_clips(&self) -> Vec<CatalogClip> {
+        self.0.listing_read.notify_one();
         let mut clips: Vec<_> = self.get_listing().list_clips().map(|clip| self.describe_clip(clip)).collect();
         clips.sort_unstable_by(|left, right| left.clip_id.cmp(&right.clip_id));
         clips
     }
 
     pub fn find_clip(&self, clip_id: &str) -> Option<CatalogClip> {
+        self.0.listing_read.notify_one();
         self.find_listed_clip(clip_id).map(|clip| self.describe_clip(clip))
     }
 
@@ -125,6 +133,15 @@ impl Catalog {
         let clip = self.get_listing().list_clips().find(|clip| key.matches(&describe_original(clip)))?;
         let version = describe_original(&clip);
         Some((clip.clip_id, version))
+    }
+
+    pub(crate) fn watch_subscriber_count(&self) -> watch::Receiver<usize> {
+        self.0.subscriber_count.subscribe()
+    }
+
+    /// Returns once the app has read the listing since the previous call returned.
+    pub(crate) async fn wait_for_read(&self) {
+        self.0.listing_read.notified().await;
     }
 
     /// Yields after each change of the listing or its summary.

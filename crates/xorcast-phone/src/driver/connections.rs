@@ -162,16 +162,27 @@ impl super::Driver {
 
     /// An idle phone learns that a replica has closed its connection only when it sends a packet.
     /// It can have missed the start of the match in that way, so a phone that has a radio link always probes.
+    /// So does one whose app subscribes to the catalog. A read of the listing causes one probe.
     pub(super) async fn run_connection_probes(self: Arc<Self>, mut is_match_live: watch::Receiver<bool>) {
-        let mut statuses = self.status.subscribe();
+        let (mut statuses, mut subscriber_count) = (self.status.subscribe(), self.catalog.watch_subscriber_count());
         loop {
-            tokio::select! {
-                Ok(_) = is_match_live.wait_for(|&is_live| is_live) => {}
-                _ = statuses.wait_for(|status| status.radio_cell.is_some()) => {}
-            }
-            // All phones learn of the match's start together.
-            tokio::time::sleep(PROBE_INTERVAL.mul_f64(fastrand::f64())).await;
-            while *is_match_live.borrow() || statuses.borrow().radio_cell.is_some() {
+            let wait_for_match = async {
+                tokio::select! {
+                    Ok(_) = is_match_live.wait_for(|&is_live| is_live) => {}
+                    _ = statuses.wait_for(|status| status.radio_cell.is_some()) => {}
+                }
+                // All phones learn of the match's start together.
+                tokio::time::sleep(PROBE_INTERVAL.mul_f64(fastrand::f64())).await;
+            };
+            let mut is_catalog_used = tokio::select! {
+                () = wait_for_match => false,
+                _ = subscriber_count.wait_for(|&count| count > 0) => true,
+                () = self.catalog.wait_for_read() => true,
+            };
+            while std::mem::take(&mut is_catalog_used)
+                || *is_match_live.borrow()
+                || statuses.borrow().radio_cell.is_some()
+            {
                 self.probe_connections(fastrand::choice(self.list_connected_replicas()));
                 tokio::time::sleep(PROBE_INTERVAL).await;
             }

@@ -3,7 +3,8 @@
 //! Each state machine is behind a mutex. The task that has an input locks it, passes the input and dispatches the
 //! outputs, none of which waits for a peer. The lock order is directory, saves, settings file, quota, placement, delivery, status, cache.
 //! Only the directory and the settings file are locked during a file access without a [`WaitLimit`], and only by blocking threads.
-//! An idle phone wakes only to poll its route and its data directory, and to probe a connection during a match.
+//! An idle phone wakes only to poll its route and its data directory, and to probe a connection during a match or
+//! while the app uses the catalog.
 
 mod configuration;
 mod connections;
