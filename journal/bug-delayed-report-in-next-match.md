@@ -10,8 +10,7 @@ that it was late counts in the totals of the next.
 **Fix.** Each transmission of a report has its request's age, and the write that ends a match has its proposer's time. An earlier request counts only in
 the replica's totals over all matches.
 
-**What remains.** The age omits the message's own time in the network, so a request that close to the match's end can still count in the next. A match
-number would be exact, but a phone that reaches no planner has none for its refusals.
+The age omits the message's own time in the network, which [a later fix](bug-retransmitted-report-in-next-match.md) bounds.
 
 **Cost.** Up to 5 bytes per report, and 9 in the log. The ended match's history does not get the report.
 

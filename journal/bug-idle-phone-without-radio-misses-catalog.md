@@ -9,6 +9,12 @@ or across its start, catalog events can take a minute instead of about 4 s. A re
 
 **Rejected, without an attempt.** Probing always is a small change, but it wakes every fan's modem every 10 s all night. That is worse than a late event.
 
-**Left to try.** Probing while the app has a subscription to the catalog.
+**Partial fix.** A phone also probes while the app has a subscription to the catalog, and once after a read of the listing, at most every 10 s.
+On real processes, after an outage of 16 s across the start of a match, a subscriber saw a takedown after 4.5 s instead of 40 s.
 
-**Test.** `idle_phone_without_a_radio_link_tests_its_connection_before_the_match` in xorcast-phone is expected to fail.
+**Cost.** One `Status` every 10 s while an app uses the catalog.
+
+**What remains.** The 10 s between probes. Also, a phone whose app neither subscribes nor reads does not probe, so its first `list_clips` after such an outage can be a minute old.
+
+**Tests.** `phone_without_a_radio_link_tests_its_connection_while_the_app_uses_the_catalog` in xorcast-phone failed without the fix.
+`idle_phone_without_a_radio_link_tests_its_connection_before_the_match` is expected to fail.
