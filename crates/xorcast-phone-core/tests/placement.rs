@@ -296,6 +296,24 @@ fn retirement_notice_evicts_after_its_report_at_any_step_of_a_fill_unless_an_ass
 }
 
 #[test]
+fn retirement_notice_aborts_a_download_that_delays_an_assignment() {
+    let mut model = Model::new(&[(1, 20), (2, 10)], 1.0);
+    while model.download.is_none() || !model.requests.is_empty() || !model.responses.is_empty() {
+        model.run_step();
+    }
+    model.placement.request_assignment(model.now);
+    (0..2).for_each(|_| _ = model.run_step());
+    let retired_contents = vec![ContentId(0)..ContentId(1), ContentId(2)..ContentId(3)];
+    let notice = Box::new(xorcast_proto::RetirementNotice { retired_contents, revision: 1, max_delay: Duration::ZERO });
+    model.placement.handle_message(model.now, ReplicaIndex(0), CoordinatorMessage::ContentsRetired(notice));
+    model.poll_phone();
+    assert!(model.download.is_some() && model.placement.is_retirement_due());
+    model.finish_download(0, false);
+    model.complete_fill();
+    assert_eq!(model.stored, build_lengths(&[(1, 20)]));
+}
+
+#[test]
 fn restarted_fill_downloads_only_the_missing_pieces() {
     let mut model = Model::new(&[(1, 8000), (2, 7000)], 1.0);
     while model.downloaded_count == 0 {

@@ -25,7 +25,9 @@ impl Placement {
 
     /// While this is `true`, the driver aborts a transfer, which a burst can starve at the origin.
     pub fn is_retirement_due(&self) -> bool {
-        self.retirement.is_some() && self.retire_at.is_none() && self.role.is_some() && !self.is_awaiting_assignment()
+        // `next_assignment` waits for the download too, and is applied first.
+        let has_assignment = self.next_assignment.is_some() || (self.role.is_some() && !self.exchange.is_enrolling());
+        self.retirement.is_some() && self.retire_at.is_none() && has_assignment
     }
 
     pub(super) fn poll_retirement(&mut self, now: Timestamp) {
