@@ -1,6 +1,7 @@
 //! The condition of a publication, and its two encodings.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use xorcast_proto::ContentId;
 
 /// What the catalog must have under a clip's ID when its publication commits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -12,13 +13,20 @@ pub enum ExpectedVersion {
     Current(u32),
     /// The clip is not in the catalog, and no later version than this has been taken down.
     TakenDown(u32),
+    /// The content IDs of the original and the low rendition. New segments or another low rendition change them.
+    Contents(ContentId, Option<ContentId>),
 }
 
 #[derive(Serialize, Deserialize)]
-#[serde(untagged, deny_unknown_fields, expecting = "expected a version number, or an object with `taken_down`")]
+#[serde(
+    untagged,
+    deny_unknown_fields,
+    expecting = "expected a version number, or an object with `taken_down` or `content`"
+)]
 enum JsonVersion {
     Current(Option<u32>),
     TakenDown { taken_down: u32 },
+    Contents { content: ContentId, low_content: Option<ContentId> },
 }
 
 impl From<Option<u32>> for ExpectedVersion {
@@ -34,6 +42,7 @@ impl Serialize for ExpectedVersion {
             Self::Any => JsonVersion::Current(None),
             Self::Current(version) => JsonVersion::Current(Some(version)),
             Self::TakenDown(taken_down) => JsonVersion::TakenDown { taken_down },
+            Self::Contents(content, low_content) => JsonVersion::Contents { content, low_content },
         };
         version.serialize(serializer)
     }
@@ -47,19 +56,26 @@ impl<'de> Deserialize<'de> for ExpectedVersion {
         Ok(match JsonVersion::deserialize(deserializer)? {
             JsonVersion::Current(version) => version.into(),
             JsonVersion::TakenDown { taken_down } => Self::TakenDown(taken_down),
+            JsonVersion::Contents { content, low_content } => Self::Contents(content, low_content),
         })
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use xorcast_proto::ContentId;
     use xorcast_proto::wire::{decode_message, encode_message};
 
-    use super::ExpectedVersion::{self, Any, Current, TakenDown};
+    use super::ExpectedVersion::{self, Any, Contents, Current, TakenDown};
 
     #[test]
     fn encodings_extend_those_of_an_optional_number() {
-        for (text, expected) in [("null", Any), ("3", Current(3)), (r#"{"taken_down":3}"#, TakenDown(3))] {
+        for (text, expected) in [
+            ("null", Any),
+            ("3", Current(3)),
+            (r#"{"taken_down":3}"#, TakenDown(3)),
+            (r#"{"content":3,"low_content":4}"#, Contents(ContentId(3), Some(ContentId(4)))),
+        ] {
             assert_eq!(serde_json::from_str::<ExpectedVersion>(text).unwrap(), expected);
             assert_eq!(serde_json::to_string(&expected).unwrap(), text);
         }

@@ -291,4 +291,6 @@ pub enum CommandError {
     LaterTakedown { clip_id: String, version: u32 },
     #[error("the command was proposed after {0} matches, and another has ended since")]
     StaleMatch(u64),
+    #[error("clip {clip_id:?} {}: its content IDs differ from `expected_version`", xorcast_api::VERSION_CONFLICT_TEXT)]
+    UnexpectedContents { clip_id: String },
 }

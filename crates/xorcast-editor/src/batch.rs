@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rayon::prelude::*;
 use xorcast_api::{Clip, ExpectedVersion, Forecast};
-use xorcast_proto::{ClipError, Geometry, MAX_CLIP_COUNT, MAX_TOTAL_POSTER_BYTES};
+use xorcast_proto::{ClipError, Geometry, Hash, MAX_CLIP_COUNT, MAX_TOTAL_POSTER_BYTES};
 
 use crate::checked_clip::CheckedClip;
 use crate::{Draft, EditorError};
@@ -17,6 +17,8 @@ pub struct Batch {
     pub(crate) other_weights: Vec<Forecast>,
     /// By clip ID.
     pub(crate) findings: BTreeMap<String, CatalogFinding>,
+    /// The takedowns as listed after the catalog. `findings` have those that were listed before it.
+    later_takedowns: BTreeMap<String, u32>,
     /// Consequences that the editor may not expect.
     pub warnings: Vec<String>,
 }
@@ -25,7 +27,43 @@ pub struct Batch {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct CatalogFinding {
     pub(crate) expected_version: ExpectedVersion,
-    is_unchanged: bool,
+    /// The version that the last takedown removed, or 0. `None` if it has not been read.
+    taken_down_version: Option<u32>,
+    /// For the original and the low rendition, the stored file's hash.
+    stored_hashes: [Option<Hash>; 2],
+    /// For the original and the low rendition, the hash of the batch's file.
+    new_hashes: [Option<Hash>; 2],
+}
+
+impl CatalogFinding {
+    fn new(clip: &CheckedClip, takedowns: &BTreeMap<String, u32>) -> Self {
+        let taken_down_version = takedowns.get(&clip.clip_id).copied().unwrap_or(0);
+        let stored_low = clip.current.as_ref().and_then(|current| current.low_rendition.as_deref());
+        let expected_version = match &clip.current {
+            // The version keeps its original's segments, but takes the publication's low rendition.
+            Some(current) if clip.is_unchanged && clip.low_rendition.is_some() => {
+                ExpectedVersion::Contents(current.content, stored_low.map(|low| low.content))
+            }
+            Some(current) => ExpectedVersion::Current(current.version),
+            None => ExpectedVersion::TakenDown(taken_down_version),
+        };
+        Self {
+            expected_version,
+            taken_down_version: Some(taken_down_version),
+            stored_hashes: [clip.current.as_ref(), stored_low].map(|stored| Some(stored?.clip_hash)),
+            new_hashes: [&clip.original, &clip.low_rendition].map(|file| Some(file.as_ref()?.clip_hash)),
+        }
+    }
+
+    /// Returns whether the batch would replace a rendition that was its own file at the check of `earlier`.
+    fn reverts_replacement(&self, earlier: &Self) -> bool {
+        let was_unchanged =
+            |&index: &usize| earlier.stored_hashes[index].is_some_and(|hash| earlier.new_hashes[index] == Some(hash));
+        // A changed original replaces the whole version, with its low rendition.
+        (0..self.stored_hashes.len())
+            .take_while(was_unchanged)
+            .any(|index| ![earlier.stored_hashes[index], self.new_hashes[index]].contains(&self.stored_hashes[index]))
+    }
 }
 
 impl Batch {
@@ -34,6 +72,7 @@ impl Batch {
         drafts: Vec<Draft>,
         catalog: Vec<Clip>,
         takedowns: &BTreeMap<String, u32>,
+        later_takedowns: BTreeMap<String, u32>,
         geometry: Geometry,
     ) -> Result<Self, EditorError> {
         let mut poster_bytes: usize = catalog.iter().filter_map(|clip| clip.poster_bytes).sum();
@@ -62,15 +101,13 @@ impl Batch {
         if poster_bytes + posters.map(|poster| poster.data.len()).sum::<usize>() > MAX_TOTAL_POSTER_BYTES {
             return Err(EditorError::PostersTooLarge);
         }
-        let warnings = clips.iter_mut().flat_map(|clip| clip.warnings.drain(..)).collect();
-        let create_finding = |CheckedClip { clip_id, current, is_unchanged, .. }: &CheckedClip| {
-            let expected_version = match current {
-                Some(current) => ExpectedVersion::Current(current.version),
-                None => ExpectedVersion::TakenDown(takedowns.get(clip_id).copied().unwrap_or(0)),
-            };
-            (clip_id.clone(), CatalogFinding { expected_version, is_unchanged: *is_unchanged })
-        };
-        Ok(Self { findings: clips.iter().map(create_finding).collect(), clips, other_weights: Vec::new(), warnings })
+        let mut warnings: Vec<_> = clips.iter_mut().flat_map(|clip| clip.warnings.drain(..)).collect();
+        let republished = clips.iter().filter(|clip| clip.current.is_none() && takedowns.contains_key(&clip.clip_id));
+        if let clip_ids @ [_, ..] = &Vec::from_iter(republished.map(|clip| &clip.clip_id))[..] {
+            warnings.push(format!("these clips were taken down, and are published again: {clip_ids:?}"));
+        }
+        let findings = clips.iter().map(|clip| (clip.clip_id.clone(), CatalogFinding::new(clip, takedowns))).collect();
+        Ok(Self { findings, clips, other_weights: Vec::new(), later_takedowns, warnings })
     }
 
     /// Lists the clips whose current version the batch replaces.
@@ -92,10 +129,12 @@ impl Batch {
                 && finding.expected_version != earlier.expected_version
             {
                 return Err(EditorError::LaterTakedown(clip_id.clone()));
-            } else if earlier.is_unchanged
-                && !finding.is_unchanged
-                && finding.expected_version != earlier.expected_version
+            } else if earlier
+                .taken_down_version
+                .is_some_and(|version| self.later_takedowns.get(clip_id) > Some(&version))
             {
+                return Err(EditorError::LaterRepublication(clip_id.clone()));
+            } else if finding.reverts_replacement(earlier) {
                 return Err(EditorError::LaterReplacement(clip_id.clone()));
             }
         }

@@ -1,6 +1,6 @@
 //! The steps that use the coordinator and the origins.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::stream::{self, StreamExt, TryStreamExt};
@@ -11,7 +11,7 @@ use xorcast_api::{
 };
 use xorcast_net::{ClusterConfig, ConfigError, Token};
 use xorcast_origin_client::Publisher;
-use xorcast_proto::{ClipError, Geometry, Manifest, MediaKind, MediaType, Signed};
+use xorcast_proto::{ClipError, ContentId, Geometry, Manifest, MediaKind, MediaType, Signed};
 
 use crate::catalog_index::CatalogIndex;
 use crate::checked_clip::CheckedClip;
@@ -57,8 +57,8 @@ impl Editor {
     /// Changes nothing. Either all `drafts` have a `file`, or none has.
     /// Unless `allows_type_change`, a file must be the same kind of content as the version that it replaces.
     pub async fn check_drafts(&self, drafts: Vec<Draft>, allows_type_change: bool) -> Result<Batch, EditorError> {
-        let takedowns = self.api.list_takedowns().await?;
-        let mut batch = Batch::new(drafts, self.api.list_clips().await?, &takedowns, self.geometry)?;
+        let (takedowns, catalog) = (self.api.list_takedowns().await?, self.api.list_clips().await?);
+        let mut batch = Batch::new(drafts, catalog, &takedowns, self.api.list_takedowns().await?, self.geometry)?;
         let mut unsegmented_count = 0;
         for clip in &mut batch.clips {
             self.check_truncated_copies(clip).await?;
@@ -91,6 +91,9 @@ impl Editor {
     /// Uploads all files, and then commits the clips: all or none.
     /// It fails if a clip no longer has the version against which it was checked. `on_upload` gets each uploaded file's size in bytes.
     pub async fn commit_batch(&self, batch: Batch, on_upload: impl Fn(u64)) -> Result<Vec<Clip>, EditorError> {
+        let clips_with_low = batch.clips.iter().filter(|clip| clip.low_rendition.is_some());
+        let checked_contents =
+            clips_with_low.filter_map(|clip| Some((clip.clip_id.clone(), clip.current.as_ref()?.content))).collect();
         let uploads = stream::iter(batch.clips).map(async |mut clip| {
             if let (true, Some(file), Some(current)) = (clip.is_unchanged, &mut clip.original, &clip.current) {
                 // The version keeps its pieces, so an origin that has lost the file needs it with the stored segments.
@@ -123,7 +126,7 @@ impl Editor {
         }
         assert!(publications.is_empty() || updates.is_empty(), "either all drafts have a file, or none has");
         if !updates.is_empty() {
-            return self.commit_updates(&updates).await;
+            return self.repeat_segmentation(self.commit_updates(&updates).await?, &checked_contents).await;
         }
         let send_part = async |mut part: BatchPart, clips: &_| {
             if !batch.other_weights.is_empty() {
@@ -157,6 +160,27 @@ impl Editor {
         Ok(())
     }
 
+    /// Segments the new low rendition of each of `clips` whose original has got other segments since the check, at which
+    /// it had its entry of `checked_contents`. Returns `clips` with the result.
+    async fn repeat_segmentation(
+        &self,
+        mut clips: Vec<Clip>,
+        checked_contents: &BTreeMap<String, ContentId>,
+    ) -> Result<Vec<Clip>, EditorError> {
+        let is_segmented =
+            |clip: &Clip| checked_contents.get(&clip.clip_id).is_some_and(|&content| content != clip.content);
+        let segmented_clips = Vec::from_iter(clips.iter().filter(|clip| is_segmented(clip)).cloned());
+        if !segmented_clips.is_empty() {
+            self.commit_segments(&segmented_clips, None, drop).await?;
+            for listed in self.api.list_clips().await?.into_iter().filter(is_segmented) {
+                if let Some(clip) = clips.iter_mut().find(|clip| clip.content == listed.content) {
+                    *clip = listed;
+                }
+            }
+        }
+        Ok(clips)
+    }
+
     async fn commit_updates(&self, updates: &[ClipUpdate]) -> Result<Vec<Clip>, EditorError> {
         Ok(commit_in_parts(updates, self.max_body_bytes, async |part, clips| self.api.update_part(part, clips).await)
             .await?)
@@ -173,6 +197,16 @@ impl Editor {
         if self.api.get_status().await?.phase == Phase::Live {
             return Err(EditorError::MatchIsLive);
         }
+        self.commit_segments(clips, duration, on_download).await
+    }
+
+    /// Like [`Self::segment_clips`], but fails in `live` only if an original would get other segments.
+    async fn commit_segments(
+        &self,
+        clips: &[Clip],
+        duration: Option<Duration>,
+        on_download: impl Fn(u64),
+    ) -> Result<Segmentation, EditorError> {
         let mut result = Segmentation::default();
         let mut pending_clips = clips.to_vec();
         while !pending_clips.is_empty() {

@@ -35,6 +35,8 @@ pub enum EditorError {
     UnknownClips(Vec<String>),
     #[error("clip {0:?} is not in the catalog, because it was taken down during the command; nothing has changed")]
     LaterTakedown(String),
+    #[error("clip {0:?} was taken down during the command, and may have been published again; nothing has changed")]
+    LaterRepublication(String),
     #[error(
         "clip {0:?} was replaced during the command, which has its earlier file; nothing has changed. \
          Omit that file, or repeat the command to revert the replacement"

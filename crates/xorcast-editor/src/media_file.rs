@@ -51,7 +51,7 @@ pub(crate) struct MediaFile {
     /// The files that the clip's bytes come from, as they were before the checks.
     sources: Vec<SourceFile>,
     /// The hash of the bytes that have been checked.
-    clip_hash: Hash,
+    pub(crate) clip_hash: Hash,
     /// The clip's bytes, unless they are those of `path`.
     content: Option<Concatenation>,
     /// The edits that would add an index to a fragmented MP4 file.

@@ -257,6 +257,10 @@ impl Catalog {
                 return Err(CommandError::LaterTakedown { clip_id: clip_id.clone(), version: taken_down_version });
             }
             ExpectedVersion::TakenDown(_) => 0,
+            ExpectedVersion::Contents(content, low_content) => match self.clips.get(clip_id) {
+                Some(clip) if (clip.current, clip.low_rendition) == (Some(content), low_content) => actual,
+                _ => return Err(CommandError::UnexpectedContents { clip_id: clip_id.clone() }),
+            },
         };
         match expected == actual {
             true => Ok(()),

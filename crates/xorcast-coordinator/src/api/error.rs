@@ -57,6 +57,7 @@ impl From<CommandError> for HttpError {
             CommandError::UnknownClips(_) | CommandError::NotEnrolled(_) => Self::new(StatusCode::NOT_FOUND, error),
             CommandError::StaleConfig { .. }
             | CommandError::UnexpectedVersion { .. }
+            | CommandError::UnexpectedContents { .. }
             | CommandError::LaterTakedown { .. }
             | CommandError::SupersededWrite
             | CommandError::MissingPart(_)

@@ -1,5 +1,6 @@
 //! The editor's commands against a cluster of real processes.
 
+mod concurrency;
 mod hls;
 mod interruption;
 mod media;
