@@ -94,6 +94,11 @@ pub enum DraftError {
         .0.display()
     )]
     PrefixOfCurrent(PathBuf),
+    #[error(
+        "{} does not mark its end, and cannot be compared with the current version: {cause}; repeat the command, or take the clip down first",
+        path.display()
+    )]
+    Comparison { path: PathBuf, cause: std::io::Error },
     #[error("cannot write a temporary file: {0}")]
     TemporaryFile(std::io::Error),
     #[error(transparent)]

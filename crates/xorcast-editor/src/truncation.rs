@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tempfile::NamedTempFile;
 use xorcast_api::Clip;
+use xorcast_origin_client::PublishError;
 use xorcast_proto::{Geometry, MediaType};
 
 use crate::checked_clip::CheckedClip;
@@ -75,9 +76,13 @@ impl Editor {
 
     /// Refuses a `file` that is a prefix of `stored`. A rendition that no origin has must remain replaceable.
     async fn check_prefix(&self, file: &MediaFile, stored: &Clip) -> Result<(), DraftError> {
+        let classify_error = |cause: io::Error| match cause.get_ref().and_then(|cause| cause.downcast_ref()) {
+            Some(error) if PublishError::is_clip_lost(error) => Ok(false),
+            _ => Err(DraftError::Comparison { path: file.path.clone(), cause }),
+        };
         if file.summary.media_type == stored.media_type
             && file.summary.size_bytes < stored.size_bytes
-            && self.is_prefix_of_stored(file, stored).await.unwrap_or(false)
+            && self.is_prefix_of_stored(file, stored).await.or_else(classify_error)?
         {
             // The duration of opaque content is not read from the file.
             if stored.media_type == MediaType::Opaque {

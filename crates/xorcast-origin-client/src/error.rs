@@ -21,3 +21,12 @@ pub enum PublishError {
     #[error("no origin sent the clip: {}", causes.join("; "))]
     Download { causes: Vec<String> },
 }
+
+impl PublishError {
+    /// Returns whether a download has failed because each origin has answered that it has no intact copy.
+    pub fn is_clip_lost(&self) -> bool {
+        let texts = [crate::protocol::MISSING_CLIP_TEXT, crate::protocol::DAMAGED_CLIP_TEXT];
+        let is_loss = |cause: &String| texts.iter().any(|text| cause.contains(text));
+        matches!(self, Self::Download { causes } if causes.iter().all(is_loss))
+    }
+}

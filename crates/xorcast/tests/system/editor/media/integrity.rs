@@ -408,6 +408,30 @@ async fn program_stream_that_is_cut_between_packs_does_not_replace_its_source() 
     editor.run_line("replace goal recut.mp4").await.map(drop)
 }
 
+#[tokio::test]
+async fn comparison_with_the_current_version_is_omitted_only_if_every_origin_lacks_it() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let mut editor = Editor::start().await?;
+    editor.create_video("goal.mpg", 2, "")?;
+    editor.run_line("publish goal.mpg").await?;
+    fs::File::options().write(true).open(editor.get_path("goal.mpg"))?.set_len(16 << 10)?;
+    let setup = &editor.cluster.setup;
+    let library = xorcast_editor::Editor::new(&setup.config, &setup.issue_token(xorcast_net::Scope::Editor))?;
+    let drafts = select_new_clips(&[editor.get_path("goal.mpg")], &Default::default())?.drafts;
+    for origin in editor.cluster.list_nodes(ProcessKind::Origin) {
+        editor.cluster.kill_node(origin).await;
+    }
+    let message = library.check_drafts(drafts, false).await.map(drop).unwrap_err().to_string();
+    assert!(message.contains("cannot be compared with the current version"), "{message}");
+    editor.cluster.recover_nodes(ProcessKind::Origin, true).await?;
+    // An origin that lacks a clip of the catalog does not become ready.
+    for origin in &editor.cluster.setup.config.origins {
+        let is_listening = async || Ok(origin.http_address.connect().await.is_ok());
+        xorcast_harness::wait_until("the origin's port", TIMEOUT, is_listening).await?;
+    }
+    editor.run_line("publish goal.mpg").await.map(drop)
+}
+
 /// The current version's 8 MB take over 2 minutes under the cap.
 #[tokio::test]
 async fn unrelated_program_stream_replaces_a_version_without_its_download() -> Result<()> {
