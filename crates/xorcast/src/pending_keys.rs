@@ -5,9 +5,14 @@
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Context;
 use xorcast_net::{CONFIG_FILE, ClusterConfig, ClusterSetup, SecretFile, Token, TrustAnchors, replace_file};
+
+/// Keys that a failed command has left for longer are not new: they can be in a copy of the directory, and their
+/// tokens have lost that much of their lifetime.
+const MAX_REUSE_AGE: Duration = Duration::from_mins(10);
 
 pub struct PendingKeys<'a> {
     config_path: &'a Path,
@@ -30,6 +35,12 @@ impl<'a> PendingKeys<'a> {
 
     pub fn load_operator_token(&self) -> Option<Token> {
         Token::load(&SecretFile::OperatorToken.get_path(&self.get_config_path())).ok()
+    }
+
+    /// Returns whether the keys were generated within [`MAX_REUSE_AGE`]. Only [`Self::save_setup`] writes the authority.
+    pub fn is_recent(&self) -> anyhow::Result<bool> {
+        let generated_at = SecretFile::Authority.get_path(&self.get_config_path()).metadata()?.modified()?;
+        Ok(generated_at.elapsed().is_ok_and(|age| age <= MAX_REUSE_AGE))
     }
 
     /// Replaces any earlier keys, and returns once the new ones would survive a power loss.
@@ -70,7 +81,7 @@ impl<'a> PendingKeys<'a> {
         self.remove_directory()
     }
 
-    fn remove_directory(&self) -> anyhow::Result<()> {
+    pub fn remove_directory(&self) -> anyhow::Result<()> {
         if self.temporary_directory.exists() {
             fs::remove_dir_all(&self.temporary_directory)?;
         }

@@ -42,9 +42,13 @@ enum Action {
 pub fn run(Arguments { api, wait, action }: Arguments) -> anyhow::Result<()> {
     let _lock = lock_directory(&api.config)?;
     block_on(async {
-        let change = load_change(&api, &wait).await?;
+        let mut change = load_change(&api, &wait).await?;
         change.check_unedited()?;
-        if !matches!(action, Action::Rotate { .. }) {
+        if matches!(action, Action::Rotate { .. }) {
+            if discard_abandoned_keys(&change, &api.config).await? {
+                change = load_change(&api, &wait).await?;
+            }
+        } else {
             PendingKeys::new(&api.config).install_if_trusted(&change.committed.trust)?;
         }
         let (config, text) = match action {
@@ -86,6 +90,22 @@ fn reissue_certificates(change: &ConfigChange, config_path: &Path) -> anyhow::Re
     );
     setup.reissue_certificates(&authority, config_path)?;
     Ok((setup.config, format!("Wrote new certificates. {INSTALL_STEP}")))
+}
+
+/// Removes pending keys that are too old for reuse, once no request can commit them. Returns whether it has.
+async fn discard_abandoned_keys(change: &ConfigChange<'_>, config_path: &Path) -> anyhow::Result<bool> {
+    let pending_keys = PendingKeys::new(config_path);
+    if let Some(pending) = pending_keys.load_setup()?
+        && pending.config.trust != change.committed.trust
+        && change.committed.trust.can_rotate_to(&pending.config.trust)
+        && !pending_keys.is_recent()?
+    {
+        // An unchanged write supersedes a delayed request with these keys, and fails if that has committed.
+        change.client.set_config(change.committed.to_toml()).await?;
+        pending_keys.remove_directory()?;
+        return Ok(true);
+    }
+    Ok(false)
 }
 
 async fn rotate_keys(

@@ -41,6 +41,23 @@ async fn repeated_rotation_keeps_the_keys_that_a_delayed_request_commits() {
 }
 
 #[tokio::test]
+async fn rotation_replaces_the_keys_of_an_abandoned_attempt() {
+    run_cluster_script(
+        r#"
+        start_hosts
+        # The command fails before its request, because it cannot write the copy of an outdated file.
+        cp cluster.toml outdated.toml; xorcast config set origin_mbit_s=20000; cp outdated.toml cluster.toml
+        mkdir cluster.toml.revision-0; expect_error revision-0 xorcast keys rotate; rmdir cluster.toml.revision-0
+        cp -r pending-keys first-attempt; find pending-keys -exec touch -t 202001010000 {} +
+        xorcast keys rotate
+        if cmp secrets/authority.toml first-attempt/secrets/authority.toml; then false; fi
+        [[ ! -e pending-keys ]]; xorcast clip list
+        "#,
+    )
+    .await;
+}
+
+#[tokio::test]
 async fn repeated_configuration_commands_apply_once_and_keep_edits() {
     run_cluster_script(
         r#"
