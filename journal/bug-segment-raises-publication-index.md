@@ -1,11 +1,13 @@
-# `clip segment` makes an old clip count as the newest
+# `clip segment` made an old clip count as the newest
 
-State: open
+State: fixed
 
-This was a lead of an independent model tester, which a model developer reproduced. An app that sorts by `publication_index` shows the clip first.
+This was a lead of an independent model tester, which a model developer reproduced. An app that sorts by `publication_index` showed the clip first.
 
-**Cause.** The index is the content ID, and new segments need a new one.
+**Cause.** The index was the content ID, and new segments need a new one.
 
-**Options.** No fix was built. It needs a field in the replicated catalog and in the listing that phones store, so both formats need a migration.
+**Fix.** The catalog stores the first content ID of each clip's latest version, and the listing carries it. A store or a phone's listing of 0.3.0 gets the current content ID, so an upgrade changes no index.
 
-**Test.** `segmented_clip_keeps_its_order_of_publication` (system) is expected to fail.
+**Cost.** 1 to 5 bytes per clip in the replicated state and in the listing. Both formats are new in 0.4.0 anyway.
+
+**Tests.** `segmented_clip_keeps_its_order_of_publication` (system) failed without the fix. `format_versions_are_pinned_and_version_1_is_converted` (xorcast-phone) reads a listing of 0.3.0.

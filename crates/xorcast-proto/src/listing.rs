@@ -27,6 +27,8 @@ pub struct ListedClip {
     pub low_rendition: Option<ListedFile>,
     /// The versions up to this one have been taken down. A phone can miss the listing that lacks the clip.
     pub taken_down_version: u32,
+    /// The content ID that the original had when this version was published.
+    pub publication_index: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -41,6 +41,8 @@ pub(super) struct ClipEntry {
     pub(super) forecast_weight: Option<f64>,
     /// The current version's original.
     pub(super) current: Option<ContentId>,
+    /// The first content ID of the latest version, which new segments do not change.
+    pub(super) publication_index: u32,
     pub(super) low_rendition: Option<ContentId>,
     pub(super) named_type: Option<MediaType>,
     pub(super) title: Option<String>,
@@ -157,7 +159,8 @@ impl Catalog {
         let last_weight = self.clips.entry(clip_id.clone()).or_default().forecast_weight;
         if current_hash != Some(manifest.payload.clip_hash) {
             self.retire_version(clip_id);
-            let (min_version, clip) = (self.min_version, self.get_clip_mut(clip_id));
+            let (min_version, content, clip) = (self.min_version, self.next_content, self.get_clip_mut(clip_id));
+            clip.publication_index = content.0;
             clip.version_count = min_version.max(clip.version_count + 1);
             self.set_file(clip_id, Rendition::Original, manifest, MediaType::Opaque);
         }

@@ -78,6 +78,7 @@ impl VenueState {
             original: build_listed_file(version),
             low_rendition: self.get_low_rendition(version.content).map(build_listed_file),
             taken_down_version: clip.taken_down_version,
+            publication_index: clip.publication_index,
         }
     }
 }

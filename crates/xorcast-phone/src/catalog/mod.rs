@@ -180,7 +180,7 @@ impl Catalog {
             poster_url: clip.poster.map(|poster| format_poster_url(&registry.gateway_url, &clip.clip_id, &poster.hash)),
             clip_id: clip.clip_id,
             version: clip.version,
-            publication_index: clip.original.content.0,
+            publication_index: clip.publication_index,
             title: clip.title,
             duration: clip.duration,
             size_bytes: original.size_bytes,

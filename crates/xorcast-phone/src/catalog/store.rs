@@ -163,8 +163,10 @@ fn read_listing(path: &Path) -> io::Result<Listing> {
             original,
             low_rendition,
             taken_down_version: 0,
+            publication_index: 0,
         };
-        return Ok(clips.map(convert_clip).collect());
+        let set_index = |clip: ListedClip| ListedClip { publication_index: clip.original.content.0, ..clip };
+        return Ok(clips.map(convert_clip).map(set_index).collect());
     }
     let mut listing = Listing::default();
     listing.replace_buckets(FORMAT.load_record(path)?.unwrap_or_default());
@@ -232,6 +234,7 @@ mod tests {
             original: file.clone(),
             low_rendition: Some(file),
             taken_down_version: 0,
+            publication_index: 7,
         };
         let ListedClip { clip_id, version, title, duration, poster, original, low_rendition, .. } = clip.clone();
         let old_bucket = encode_message(&vec![(clip_id, version, title, duration, poster, original, low_rendition)]);

@@ -78,6 +78,7 @@ fn convert_clip(clip: old::Clip) -> ClipEntry {
         taken_down_version: 0,
         forecast_weight: clip.forecast_weight,
         current: clip.current.map(ContentId),
+        publication_index: clip.current.unwrap_or(0),
         low_rendition: clip.low_rendition.map(ContentId),
         named_type: transcode_value(clip.named_type),
         title: clip.title,

@@ -264,15 +264,13 @@ async fn revocation_after_a_restore_covers_a_lost_token_that_revokes_another() {
 
 /// See journal/bug-segment-raises-publication-index.md.
 #[tokio::test]
-#[should_panic(expected = "known bug: a segmented clip counts as the newest (status 1)")]
 async fn segmented_clip_keeps_its_order_of_publication() {
     run_cluster_script(
         r#"
         start_cluster; publish_clip save; xorcast clip segment goal --duration 30
         start_phone --no-radio
         wait_until "curl -fsS $(grep -om1 'http://[^"]*' phone.events)/catalog | grep 'goal.*save' > listing.json"
-        grep -Po 'publication_index.:\K\d+' listing.json | sort -nc ||
-            { echo "known bug: a segmented clip counts as the newest (status $?)"; false; }
+        grep -Po 'publication_index.:\K\d+' listing.json | sort -nc
         "#,
     )
     .await;
