@@ -100,6 +100,19 @@ impl ClusterConfig {
         Self { revision, settings_revision, ..self.clone() }
     }
 
+    /// Returns the `settings_revision` of the successor `next`. A change of only the keys does not confirm the settings
+    /// of a merge, which can have deferred later ones.
+    pub fn select_settings_revision(&self, next: &Self) -> Option<u64> {
+        let with_next_keys = Self {
+            revision: next.revision,
+            settings_revision: next.settings_revision,
+            trust: next.trust.clone(),
+            ..self.clone()
+        };
+        self.settings_revision
+            .filter(|&source| source < self.revision && next.trust != self.trust && *next == with_next_keys)
+    }
+
     /// Returns the revision in which an operator committed these settings.
     pub fn get_settings_revision(&self) -> u64 {
         self.settings_revision.unwrap_or(self.revision)

@@ -26,6 +26,8 @@ pub struct ConfigChange<'a> {
     pub committed: ClusterConfig,
     /// The change is an increment, so another command's commit of the same configuration does not complete it.
     pub is_exclusive: bool,
+    /// The command concerns only the keys, so it omits an unchanged write that would discard a merge's deferred settings.
+    pub is_key_change: bool,
 }
 
 impl<'a> ConfigChange<'a> {
@@ -38,7 +40,15 @@ impl<'a> ConfigChange<'a> {
         let local = ClusterConfig::load(&api.config)?;
         let client = wait.configure_client(ApiClient::for_cluster(&local, token)?);
         let committed = ClusterConfig::parse(&client.get_config().await?).context("the cluster's configuration")?;
-        Ok(Self { api, timeout: wait.get_timeout(), client, local, committed, is_exclusive: false })
+        Ok(Self {
+            api,
+            timeout: wait.get_timeout(),
+            client,
+            local,
+            committed,
+            is_exclusive: false,
+            is_key_change: false,
+        })
     }
 
     /// Fails if the operator's file has edits, which a commit would overwrite.
@@ -74,7 +84,7 @@ impl<'a> ConfigChange<'a> {
         let first_survey = sampler.fetch_survey().await;
         if config != self.committed {
             config.revision += 1;
-            config.settings_revision = None;
+            config.settings_revision = self.committed.select_settings_revision(&config);
             self.committed.validate_successor(&config)?;
             xorcast_net::validate_config(&config)?;
         }
@@ -82,10 +92,13 @@ impl<'a> ConfigChange<'a> {
         // An unchanged configuration is sent too, because an interrupted command's change can still be on its way.
         config.revision = match self.is_exclusive {
             true => self.client.set_config_exclusively(config.to_toml()).await?,
+            false if self.is_key_change && config == self.committed && config.settings_revision.is_some() => {
+                config.revision
+            }
             false => self.client.set_config(config.to_toml()).await?,
         };
         if config.revision != self.committed.revision {
-            config.settings_revision = None;
+            config.settings_revision = self.committed.select_settings_revision(&config);
         }
         save_public_files(&config, &self.api.config)?;
         let is_new =

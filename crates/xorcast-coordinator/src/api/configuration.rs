@@ -79,7 +79,7 @@ pub async fn set_config(
     if next != *current {
         // After a reset to `revision = 0`, `settings_revision` exceeds `revision`, and a change must outrank both.
         next.revision = next.revision.max(min_revision).max(current.settings_revision.map_or(0, |source| source + 1));
-        next.settings_revision = None;
+        next.settings_revision = current.select_settings_revision(&next);
     }
     if committer.is_repeated() {
         return Ok(Json(next.revision));

@@ -51,6 +51,7 @@ pub fn run(Arguments { api, wait, action }: Arguments) -> anyhow::Result<()> {
         } else {
             PendingKeys::new(&api.config).install_if_trusted(&change.committed.trust)?;
         }
+        change.is_key_change = true;
         let (config, text) = match action {
             Action::Reissue => reissue_certificates(&change, &api.config)?,
             Action::Rotate { discard_new_keys } => rotate_keys(&change, &api.config, discard_new_keys).await?,
