@@ -12,3 +12,4 @@ The first editor's low rendition then had no duration, so it could play only whe
 **Cost.** None.
 
 **Test.** The system test `low_rendition_keeps_its_segments_if_its_stored_copy_is_purged_during_the_upload` failed without the fix.
+Its publication is [now a conflict](bug-publication-reverts-low-rendition.md), so it reaches the purged content through an update.

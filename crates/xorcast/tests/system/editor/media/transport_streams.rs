@@ -152,13 +152,17 @@ async fn low_rendition_keeps_its_segments_if_its_stored_copy_is_purged_during_th
     let expected = api.list_clips().await?.remove(0).low_rendition.unwrap();
     let mut drafts = xorcast_editor::select_new_clips(&[editor.get_path("goal.ts")], &Default::default())?.drafts;
     drafts[0].low_rendition = Some(editor.get_path("low.ts"));
+    let update = library.check_drafts(vec![xorcast_editor::Draft { file: None, ..drafts[0].clone() }], false).await?;
     let batch = library.check_drafts(drafts, false).await?;
     editor.run_line("update goal --low-rendition better.ts").await?;
     for phase in [xorcast_api::Phase::Live, xorcast_api::Phase::Placement] {
         api.set_phase(phase).await?;
     }
     wait_until("the purge", TIMEOUT, async || Ok(api.get_playback(expected.content).await?.is_none())).await?;
-    let low = library.commit_batch(batch, drop).await?.remove(0).low_rendition.unwrap();
+    assert!(library.commit_batch(batch, drop).await.unwrap_err().is_version_conflict());
+    let low = api.list_clips().await?.remove(0).low_rendition.unwrap();
+    assert!(low.duration_s == Some(2.0) && low.clip_hash != expected.clip_hash, "{low:?}");
+    let low = library.commit_batch(update, drop).await?.remove(0).low_rendition.unwrap();
     assert_eq!((low.duration_s, low.encoding_hash), (Some(2.0), expected.encoding_hash));
     Ok(())
 }
