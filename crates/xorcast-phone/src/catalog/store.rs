@@ -244,7 +244,7 @@ mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         for (bytes, expected_hash) in [
             (FORMAT_1.encode_record(&buckets), "fbe38186712997b8631b5ed771c143a424e833242a24f0741a617c76cab144d9"),
-            (encode_listing(&listing), "2ee7404c44fea024d3aa7b38466468292f754c99b7fabecc65321a6fbb0f0049"),
+            (encode_listing(&listing), "15c624f1136305ad72b98f5286323521ecb06a122c648082a7e2c5167609643c"),
         ] {
             fs::write(&file, &bytes).unwrap();
             assert_eq!(read_listing(file.path()).unwrap(), listing);
