@@ -12,6 +12,7 @@ use xorcast_proto::{RequestId, SEGMENT_END_TIMES, Scheme, Timestamp, VenueParame
 use crate::clip::{Clip, ClipSlot};
 use crate::pairing::find_paired_shares;
 use crate::phones::{PhoneSlot, PhoneTable};
+use crate::relays::iterate_relays;
 use crate::request::{ReceptionSamples, Request, RequestSlot};
 use crate::segments::Part;
 use crate::{PlacementView, RequestSpec, Tuning};
@@ -200,23 +201,29 @@ impl Cell {
         self.delivery_ratio = self.long_term_ratio;
     }
 
-    /// Excludes the holder of the completed clip of request `slot`, if most of the clip's requesters do not hear it.
+    /// Excludes a phone that offers the clip of request `slot`, or is its only relay, if most requesters do not hear it.
     /// They would otherwise seem to be out of range, and each would cost the origin a copy instead of sharing one.
     pub fn exclude_unheard_sender(&mut self, now: Timestamp, slot: RequestSlot) {
-        let Some(sender) = self.requests[slot].find_unheard_sender() else { return };
-        let clip = &self.clips[self.requests[slot].clip];
+        let clip_slot = self.requests[slot].clip;
+        let clip = &self.clips[clip_slot];
+        let Some(sender) = self.requests[slot].find_unheard_sender(clip) else { return };
         let count_phones = |predicate: &dyn Fn(&&Request) -> bool| {
             let requests = clip.requesters.iter().map(|&other| &self.requests[other]);
             requests.filter(predicate).map(|request| request.phone).collect::<FxHashSet<_>>().len()
         };
         if self.phones.is_sharer(sender)
-            && self.phones[sender].completed_clips.iter().any(|offer| offer.content == clip.content)
-            && 2 * count_phones(&|request| request.find_unheard_sender() == Some(sender))
+            && (self.phones[sender].completed_clips.iter().any(|offer| offer.content == clip.content)
+                || iterate_relays(self, clip_slot).eq([sender]))
+            && 2 * count_phones(&|request| request.find_unheard_sender(clip) == Some(sender))
                 > count_phones(&|_| true).max(2)
             && self.phones.count_sharers() > 1
         {
             self.phones.exclude_sender(now, sender, self.parameters.get_deadline());
-            clip.requesters.iter().for_each(|&other| self.requests[other].discard_ordered_samples());
+            self.clips[clip_slot].excluded_holder = Some(sender);
+            for &other in &self.clips[clip_slot].requesters {
+                self.requests[other].discard_ordered_samples();
+                self.requests[other].refund_shared_airtime();
+            }
         }
     }
 

@@ -89,6 +89,8 @@ pub struct Clip {
     pub cached_supply: f64,
     /// Peers exchange only pieces with indexes below this.
     pub bus_piece_count: usize,
+    /// The last holder that was excluded because the requesters did not hear it. Its exclusion may have ended.
+    pub excluded_holder: Option<PhoneSlot>,
     layout: Option<Layout>,
     /// For each piece, the phones that hold it. Empty until [`Self::load_holders`].
     holders: BitMatrix,
@@ -131,6 +133,7 @@ impl Clip {
             expected_overlap: 0.0,
             cached_supply: 0.0,
             bus_piece_count,
+            excluded_holder: None,
             layout,
             holders: BitMatrix::new(0, phones.get_sharers().len()),
             held_pieces: BitMatrix::new(0, bits::count_words(bus_piece_count)),

@@ -141,7 +141,11 @@ impl RelayLoad {
 
 /// Returns whether any phone can buffer pieces of `clip`, now or after a broadcast.
 pub fn has_relay(cell: &Cell, clip: ClipSlot) -> bool {
-    bits::iterate(cell.phones.get_sharers()).any(|phone| is_relay(cell, clip, phone))
+    iterate_relays(cell, clip).next().is_some()
+}
+
+pub fn iterate_relays(cell: &Cell, clip: ClipSlot) -> impl Iterator<Item = PhoneSlot> {
+    bits::iterate(cell.phones.get_sharers()).filter(move |&phone| is_relay(cell, clip, phone))
 }
 
 /// A requester of `clip` stores fetched pieces in its download instead.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use xorcast_proto::timing::{MAX_PROGRESS_INTERVAL, MIN_SUSPENSION, PROGRESS_INTERVAL};
 use xorcast_proto::{
     MAX_SEGMENTS, PerSegment, PhoneId, PieceIndex, PieceSet, Progress, RequestId, TYPICAL_SOURCE_PIECES, Timestamp,
-    count_code_pieces,
+    VenueParameters, count_code_pieces,
 };
 
 use crate::RequestSpec;
@@ -65,11 +65,35 @@ impl Allowances {
 }
 
 /// One round's transmissions of the request's clip.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct InFlightRound {
     index: RoundIndex,
     audible_count: u32,
+    /// Those of [`Clip::excluded_holder`].
+    holder_count: u32,
     useful_counts: [u32; MAX_SEGMENTS],
+}
+
+/// Settled transmissions since the last report that showed that the phone may hear [`Clip::excluded_holder`].
+#[derive(Clone, Copy, Debug, Default)]
+struct HolderSamples {
+    holder_count: u32,
+    other_count: u32,
+    heard_count: f64,
+}
+
+impl HolderSamples {
+    /// Adds one report's samples. Keeps the sums only while the other senders account for every heard frame, and the
+    /// phone hears less than half of `configured_ratio` of the transmissions.
+    fn add_report(&mut self, report: Self, configured_ratio: f64) {
+        self.holder_count += report.holder_count;
+        self.other_count += report.other_count;
+        self.heard_count += report.heard_count;
+        let expected_count = configured_ratio * f64::from(self.holder_count + self.other_count);
+        if self.holder_count == 0 || self.heard_count > f64::from(self.other_count).min(expected_count / 2.0) {
+            *self = Self::default();
+        }
+    }
 }
 
 /// Decayed counts of transmissions.
@@ -152,12 +176,15 @@ pub struct Request {
     pub piece_set_reported_at: Timestamp,
     /// Transmissions and granted pieces that the request may still cost.
     pub allowances: Allowances,
+    /// The part of the charged airtime that other requests have paid for too, since the last refund.
+    shared_airtime: f64,
     /// Whether a deadline grant has ended without a piece, and no later grant has delivered one.
     pub has_failed_grant: bool,
     /// The senders that the phone has reported for this request. It discards their frames.
     pub reported_senders: Vec<PhoneId>,
     /// The sender of the latest transmissions, and their number since the phone last heard a frame.
     sender_run: (PhoneSlot, u32),
+    holder_samples: HolderSamples,
     reported_frame_count: u32,
     in_flight_rounds: VecDeque<InFlightRound>,
     in_flight_pieces: VecDeque<PieceIndex>,
@@ -225,9 +252,11 @@ impl Request {
                 grant: get_allowance(GRANT_ALLOWANCE),
                 relay: get_allowance(GRANT_ALLOWANCE),
             },
+            shared_airtime: 0.0,
             has_failed_grant: false,
             reported_senders: Vec::new(),
             sender_run: (0, 0),
+            holder_samples: HolderSamples::default(),
             reported_frame_count: 0,
             in_flight_rounds: VecDeque::new(),
             in_flight_pieces: VecDeque::new(),
@@ -294,13 +323,20 @@ impl Request {
     }
 
     /// Records a transmission of the request's clip, and the piece and segment that the phone can decode from it.
-    pub fn record_transmission(&mut self, round: RoundIndex, sender: PhoneSlot, useful: Option<(PieceIndex, usize)>) {
+    pub fn record_transmission(
+        &mut self,
+        round: RoundIndex,
+        clip: &Clip,
+        sender: PhoneSlot,
+        useful: Option<(PieceIndex, usize)>,
+    ) {
         self.sender_run = (sender, if self.sender_run.0 == sender { self.sender_run.1 + 1 } else { 1 });
         if self.in_flight_rounds.back().is_none_or(|last| last.index != round) {
-            self.in_flight_rounds.push_back(InFlightRound { index: round, audible_count: 0, useful_counts: [0; _] });
+            self.in_flight_rounds.push_back(InFlightRound { index: round, ..InFlightRound::default() });
         }
         let in_flight = self.in_flight_rounds.back_mut().expect("a round has just been ensured");
         in_flight.audible_count += 1;
+        in_flight.holder_count += u32::from(clip.excluded_holder == Some(sender));
         if let Some((piece, segment)) = useful {
             in_flight.useful_counts[segment] += 1;
             self.segments[segment].unsettled_count += 1;
@@ -311,20 +347,33 @@ impl Request {
         }
     }
 
+    /// Records that the last useful transmission was charged to `payer_count` requests that needed it and had allowance.
+    pub fn record_shared_airtime(&mut self, payer_count: usize) {
+        self.shared_airtime += 1.0 - (payer_count.max(1) as f64).recip();
+    }
+
+    /// Leaves the request charged with only its own share of each transmission. The shares of one transmission add up
+    /// to at least 1, so a clip's airtime stays within the sum of its requests' allowances, whatever their phones report.
+    pub fn refund_shared_airtime(&mut self) {
+        self.allowances.airtime += std::mem::take(&mut self.shared_airtime) as i64;
+    }
+
     fn count_in_flight_transmissions(&self) -> u32 {
         self.in_flight_rounds.iter().map(|round| round.audible_count).sum()
     }
 
     /// Returns the only sender of the latest [`MIN_UNHEARD_COUNT`] settled transmissions, if the phone has heard none.
-    pub fn find_unheard_sender(&self) -> Option<PhoneSlot> {
+    /// A holder that returns from an exclusion alternates with relays, so its transmissions need not be consecutive.
+    pub fn find_unheard_sender(&self, clip: &Clip) -> Option<PhoneSlot> {
         let (sender, count) = self.sender_run;
-        (count >= MIN_UNHEARD_COUNT + self.count_in_flight_transmissions()).then_some(sender)
+        let holder = clip.excluded_holder.filter(|_| self.holder_samples.holder_count >= MIN_UNHEARD_COUNT);
+        (count >= MIN_UNHEARD_COUNT + self.count_in_flight_transmissions()).then_some(sender).or(holder)
     }
 
     /// Forgets the measured loss, and ignores the frames up to the next report, which a stall has made the phone miss.
     pub fn discard_samples(&mut self) {
         (self.samples, self.has_settled_round) = (ReceptionSamples::default(), false);
-        self.sender_run.1 = 0;
+        (self.sender_run.1, self.holder_samples) = (0, HolderSamples::default());
     }
 
     /// Like [`Self::discard_samples`], and also ignores the rounds in flight, whose frames the phone will discard.
@@ -349,7 +398,14 @@ impl Request {
         segment.reported_deficit = segment.reported_deficit.saturating_sub(fetched_count - reflected_count);
     }
 
-    pub fn handle_progress(&mut self, now: Timestamp, clock: &BusClock, stripe_count: f64, progress: &Progress) {
+    pub fn handle_progress(
+        &mut self,
+        now: Timestamp,
+        clock: &BusClock,
+        parameters: &VenueParameters,
+        progress: &Progress,
+    ) {
+        let stripe_count = f64::from(parameters.geometry.stripe_count);
         let decay = SAMPLE_DECAY.powf((now - self.reported_at).div_duration_f64(PROGRESS_INTERVAL).min(1.0));
         self.report_interval = (now - self.reported_at).clamp(PROGRESS_INTERVAL, MAX_PROGRESS_INTERVAL);
         self.reported_at = now;
@@ -364,9 +420,12 @@ impl Request {
             .and_then(|(tag, frame_count)| Some((clock.resolve_tag(tag)?, frame_count)))
             .filter(|&(index, _)| index >= first_unsettled)
             .unwrap_or((first_unsettled, 0));
-        let mut ordered_count = 0;
+        let (mut ordered_count, mut holder_count) = (0, 0);
         while let Some(round) = self.in_flight_rounds.pop_front_if(|round| round.index < current_round) {
-            ordered_count += u32::from(round.index >= self.first_sampled_round) * round.audible_count;
+            if round.index >= self.first_sampled_round {
+                ordered_count += round.audible_count;
+                holder_count += round.holder_count;
+            }
             for (segment, useful_count) in self.segments.iter_mut().zip(round.useful_counts) {
                 segment.unsettled_count -= useful_count;
                 self.in_flight_pieces.drain(..useful_count as usize);
@@ -392,6 +451,8 @@ impl Request {
         if self.has_settled_round {
             self.samples.ordered = self.samples.ordered * decay + f64::from(ordered_count);
             self.samples.heard = (self.samples.heard * decay + heard_count).min(self.samples.ordered + PRIOR_WEIGHT);
+            let report = HolderSamples { holder_count, other_count: ordered_count - holder_count, heard_count };
+            self.holder_samples.add_report(report, 1.0 - parameters.bus_loss);
         }
         self.has_settled_round |= ordered_count > 0;
     }

@@ -476,9 +476,8 @@ impl Planner {
             self.cell.requests[slot].stalled_ms = progress.stalled_ms;
             self.cell.record_stall(slot, Duration::from_millis((progress.stalled_ms - stalled_ms).into()));
         }
-        let stripe_count = self.cell.parameters.geometry.stripe_count.into();
         let request = &mut self.cell.requests[slot];
-        request.handle_progress(now, &self.clock, stripe_count, progress);
+        request.handle_progress(now, &self.clock, &self.cell.parameters, progress);
         if progress.sum_deficits() > 0 {
             self.cell.clips[request.clip].load_holders();
         }
