@@ -8,31 +8,36 @@ Its control connection still worked. Up to 35 of about 60 requests were late, an
 **Cause.** Loss was measured per receiver, never per sender. The holder renewed its lease, so the clip had no shortfall and nothing was relayed. Every requester soon
 seemed to be out of range, and fetched its own copy, whereas admission had booked one relayed copy per cell.
 
-**Partial fix.** If most of a clip's requesters, and at least two, have heard none of 48 consecutive transmissions of a phone that offers the clip, the planner treats that phone as crashed
+**Fix for holders.** If most of a clip's requesters, and at least two, have heard none of 48 consecutive transmissions of a phone that offers the clip or is its only relay, the planner treats that phone as crashed
 for [1 s at first](bug-radio-stall-excludes-holder.md), and discards their loss samples. A cell's last sharer stays. The rule needs no result from the sender's radio, which on multicast reports lost frames as sent.
 
-| The tester's script, one run each | Late | Longest wait | Origin copies |
+That rule alone left requests late, as an independent model tester (takeovers) found. A returning holder alternates with the relays, so it rarely had 48 consecutive transmissions again.
+It used up every requester's airtime allowance, and a request without allowance fetches its own copy. Two additions correct that:
+
+- The transmissions of a clip's last excluded holder need not be consecutive. They count as unheard while the other senders account for every heard frame, and the phone hears less than half of what `bus_loss` predicts.
+- An exclusion leaves each request charged with only its share of each transmission. The shares add up to at least 1, so misreporting phones stay within the sum of their allowances.
+
+| Real processes on the bus, a rebuilt script, 56 requests in 4 cells, 3 runs | Late | Longest wait | Origin copies |
 | --- | --- | --- | --- |
-| Bus: before; after | 32; 0 | 23.2; 8.1 s | 26.4; 8.7 |
-| Multicast: before; after | 35; 0 | 22.0; 7.2 s | 25.1; 6.1 |
+| Without the additions | 13 to 26 | 21.5 s | 16.6 to 16.8 |
+| With them | 0 | 5.3 s | 3.5 to 4.0 |
+| A radio stall of 1.2 s instead, one run without and one with them | 0 | 4.9 to 5.0 s | 1.9 |
 
-**Also tried.** Keeping the samples: the test's cell needed 2.2 to 3.1 copies instead of 1.2.
+Of 576 mock cells (36 settings, 16 seeds), 194 had a late request before, and none after. None has one with a second, healthy holder.
 
-**Cost.** A stall of the whole radio looks the same, so the origin then replaces the holder for a moment. The table predates the short exclusions.
+**Also tried.**
 
-**Not covered,** and not tried: an unheard relay, or an unheard holder that alternates with another one.
-
-**Test** in xorcast-planner: `requesters_that_do_not_hear_the_only_holder_share_a_relayed_copy`. Without the fix, 8 of its 20 requests are in time.
-
-**Still open.** The first exclusions lasted 20 s, which fixed the tester's script but excluded healthy holders after a radio stall. With exclusions of 1 s that double,
-an independent model tester (takeovers) saw the script fail again in 2 of 3 runs: 4, 0 and 8 late requests, and 25.1, 10.8 and 25.3 origin copies. The test above still passes.
-`unheard_holder_makes_no_request_late_after_its_exclusions_end` has one cell of the script's venue, shows the failure, and is marked as expected to fail.
-
-**Cause of the remainder.** Each time the holder returns, its unheard transmissions are charged to every requester's airtime allowance. A request without allowance leaves the bus and fetches its own copy.
-
-**Attempts, none merged,** on 96 mock cells (12 settings, 8 seeds), about half of which have a late request:
-
+- Keeping the samples: the test's cell needed 2.2 to 3.1 copies instead of 1.2.
+- Exclusions of 20 s: they excluded healthy holders after a radio stall.
 - Resetting the cell's delivery ratio at each exclusion does not help.
-- Refunding the holder's latest run of transmissions at each exclusion leaves no request late. But two misreporting phones could then exceed the documented limit on airtime.
-- Refunding only the other requesters' shares of that run keeps the limit on their sum, and leaves late requests in 3 cells.
-- Refunding the other requesters' shares of all past transmissions passes the script in 3 of 3 runs (11.2 to 13.7 origin copies), and the radio stall script too. The new test still fails with it.
+- Refunding the holder's whole latest run: two misreporting phones could exceed the documented limit on airtime.
+- The refund of shares alone leaves late requests in 1 of 576 mock cells.
+
+**Cost.** A stall of the whole radio looks the same, so the origin then replaces the holder for a moment. In a lasting, unreported outage of the radio, the mock cells take 3% more from the origin.
+
+**Tests** in xorcast-planner, which failed without the fix: `requesters_that_do_not_hear_the_only_holder_share_a_relayed_copy`, `unheard_holder_makes_no_request_late_after_its_exclusions_end` and `unheard_only_relay_makes_no_request_late`.
+`receivers_that_cause_exclusions_stay_within_the_sum_of_their_airtime_allowances` keeps the bound.
+
+**Still open.** An unheard relay that is one of several keeps its grants, because phones report the frames that they hear as one count, not by sender. With two relays, that costs up to 5 origin copies on average,
+and made requests late in 2 of 96 mock cells, both at the lowest origin cap. With three or more, none was late. No fix was tried, and it was not run on real processes.
+`unheard_one_of_two_relays_makes_no_request_late` shows it, and is marked as expected to fail.
