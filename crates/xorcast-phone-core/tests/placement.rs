@@ -617,6 +617,23 @@ impl Model {
     }
 }
 
+/// journal/bug-idle-cell-keeps-unreachable-planner.md
+#[test]
+fn phone_fills_from_the_origin_only_after_5_s_without_its_planner() {
+    for (disconnected_s, is_download_expected) in [(4, false), (5, true)] {
+        let mut model = Model::start_radio_outage();
+        model.placement.set_planner_connected(false);
+        model.set_radio_link(true);
+        model.now += Duration::from_secs(disconnected_s);
+        model.poll_phone();
+        model.placement.set_planner_connected(true);
+        model.now += Duration::from_secs(2);
+        model.poll_phone();
+        assert_eq!(model.download.is_some(), is_download_expected, "disconnected_s={disconnected_s}");
+        assert_eq!(model.take_demand(), Some(vec![ContentId(3)]), "disconnected_s={disconnected_s}");
+    }
+}
+
 #[test]
 fn lasting_radio_outage_fills_from_the_origin() {
     let mut model = Model::start_radio_outage();

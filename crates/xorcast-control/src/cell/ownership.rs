@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use xorcast_proto::timing::{PLANNER_TIMEOUT, REPLICA_HEARTBEAT_INTERVAL, REPLICA_TIMEOUT};
+use xorcast_proto::timing::{COMMIT_TIMEOUT, PLANNER_TIMEOUT, REPLICA_HEARTBEAT_INTERVAL, REPLICA_TIMEOUT};
 use xorcast_proto::{CellId, Epoch, PhoneId, ReplicaIndex, Timestamp};
 
 use crate::{ControlConfig, OwnershipView, PlannerSummary, list_successors};
@@ -114,6 +114,8 @@ pub(super) struct Ownership {
     congestion_ignored_until: Timestamp,
     probe: Option<Probe>,
     unresponsive_reports: Reports,
+    /// The phone and the arrival time of a `Request` that this replica has received without planning.
+    unanswered_request: Option<(PhoneId, Timestamp)>,
     superseded_reports: Reports,
 }
 
@@ -143,6 +145,7 @@ impl Ownership {
             congestion_ignored_until: now,
             probe: None,
             unresponsive_reports: Reports::default(),
+            unanswered_request: None,
             superseded_reports: Reports::default(),
         }
     }
@@ -153,7 +156,10 @@ impl Ownership {
 
     /// Tells whether the passage of time alone can lead to a decision.
     pub(super) fn needs_timer(&self) -> bool {
-        self.own_epoch.is_some() || self.view.is_preferred || !self.unresponsive_reports.intervals.is_empty()
+        self.own_epoch.is_some()
+            || self.view.is_preferred
+            || !self.unresponsive_reports.intervals.is_empty()
+            || self.unanswered_request.is_some()
     }
 
     pub(super) fn set_view(&mut self, now: Timestamp, view: OwnershipView) {
@@ -186,7 +192,7 @@ impl Ownership {
                     if is_repeated && !self.report_backoff.is_zero() { doubled } else { PLANNER_TIMEOUT };
             }
             self.peer_claimed_at = now;
-            self.unresponsive_reports = Reports::default();
+            (self.unresponsive_reports, self.unanswered_request) = (Reports::default(), None);
         }
     }
 
@@ -225,6 +231,21 @@ impl Ownership {
         }
     }
 
+    /// Like [`Self::record_planner_message`]. A phone sends `Request` once and then waits, so the report lasts for
+    /// [`COMMIT_TIMEOUT`]. Only one request's does at a time, so that [`MINORITY_CLAIM_INTERVAL`] applies.
+    pub(super) fn record_request(&mut self, now: Timestamp, phone: PhoneId, phone_count: usize) {
+        self.record_planner_message(now, phone, phone_count);
+        // Only a former planner can receive a stale request before `reports_ignored_until`.
+        if self.claimed_at.is_none() || self.unresponsive_reports.intervals.contains_key(&phone) {
+            self.unanswered_request.get_or_insert((phone, now));
+        }
+    }
+
+    /// Returns whether a peer plans the cell, and has had the time to announce that to every phone that reaches it.
+    pub(super) fn has_announced_peer(&self, now: Timestamp) -> bool {
+        self.own_epoch.is_none() && self.view.peer_planner.is_some() && now - self.peer_claimed_at >= PROBE_TIMEOUT
+    }
+
     /// Makes the next claim exceed an `epoch` that a phone reports. Returns false if no replica can have used it.
     fn observe_epoch(&mut self, now: Timestamp, epoch: Epoch) -> bool {
         let is_plausible = epoch.counter <= self.highest_counter || epoch.is_plausible_at(now);
@@ -236,6 +257,14 @@ impl Ownership {
 
     /// Returns what the caller must do now. `phone_count` counts the cell's phones that are connected to this replica.
     pub(super) fn poll_decision(&mut self, now: Timestamp, phone_count: usize) -> Option<Decision> {
+        self.unanswered_request.take_if(|(_, received_at)| now - *received_at >= COMMIT_TIMEOUT);
+        if let Some((phone, received_at)) = self.unanswered_request {
+            self.record_planner_message(now, phone, phone_count);
+            // The phone has also waited before `reports_ignored_until`.
+            if let Some((first, _)) = self.unresponsive_reports.intervals.get_mut(&phone) {
+                *first = received_at.min(*first);
+            }
+        }
         self.unresponsive_reports.remove_expired(now);
         if let Some(own_epoch) = self.own_epoch {
             // Phones need not connect to every replica, and a planner without phones yields whatever its epoch.
@@ -329,7 +358,7 @@ impl Ownership {
         self.peer_phone_count = 0;
         self.claimed_at = Some(now);
         self.probe = None;
-        self.unresponsive_reports = Reports::default();
+        (self.unresponsive_reports, self.unanswered_request) = (Reports::default(), None);
         self.superseded_reports = Reports::default();
         Decision::Claim(epoch)
     }

@@ -567,7 +567,6 @@ fn requests_to_a_restarted_planner_replace_only_a_planner_that_lacks_phones() {
 
 /// See journal/bug-single-requests-cause-no-retake.md.
 #[test]
-#[should_panic(expected = "known bug: single requests cause no takeover")]
 fn single_requests_to_a_restarted_planner_replace_a_planner_that_lacks_phones() {
     let mut cluster = restart_only_reachable_planner(2);
     for phone in 0..PHONES_PER_CELL - 2 {
@@ -575,5 +574,49 @@ fn single_requests_to_a_restarted_planner_replace_a_planner_that_lacks_phones() 
         cluster.send_request(phone, 1, "clip-20");
         cluster.advance_ms(2000);
     }
-    assert_eq!(cluster.list_planners(0), [1], "known bug: single requests cause no takeover");
+    assert_eq!(cluster.list_planners(0), [1]);
+}
+
+#[test]
+fn one_request_causes_a_retake_before_its_commit_timeout() {
+    for is_answered in [false, true] {
+        let mut cluster = restart_only_reachable_planner(5);
+        cluster.send_request(0, 1, "clip-20");
+        for _ in 0..7 {
+            if is_answered {
+                let result = PhoneMessage::OrderResult { round: RoundTag(0), outcome: OrderOutcome::Sent };
+                cluster.send_to_planner(PHONES_PER_CELL - 1, result);
+            }
+            cluster.advance_ms(200);
+        }
+        assert_eq!(cluster.list_planners(0), [1], "is_answered={is_answered}");
+    }
+}
+
+/// Phone 0 closes its connection to replica 0, so that the standbys have more phones than the preferred planner.
+#[test]
+fn requests_of_one_lying_phone_cause_few_takeovers() {
+    let mut cluster = Cluster::start();
+    let session = cluster.nodes[0].sessions.remove(&0).unwrap();
+    cluster.close_session(session, 0);
+    for serial in 0..180 {
+        cluster.phones[0].epoch = Some(Epoch { counter: 1, replica: ReplicaIndex(1 + serial % 2) });
+        cluster.send_request(0, u64::from(serial) + 1, "clip-20");
+        cluster.advance_ms(500);
+    }
+    assert!(cluster.count_takeovers(0) <= 9, "{} takeovers", cluster.count_takeovers(0));
+}
+
+/// See journal/bug-idle-cell-keeps-unreachable-planner.md.
+#[test]
+fn former_planner_answers_a_demand_with_use_origin_after_the_announcement_of_its_successor() {
+    let mut cluster = restart_only_reachable_planner(5);
+    for is_answer_expected in [false, true] {
+        let demand = FillReport::Demand { contents: vec![ContentId(0)], wrong_senders: Vec::new() };
+        cluster.send_message(0, 1, PhoneMessage::Fill(demand));
+        cluster.advance_ms(4000);
+        let answer = CoordinatorMessage::Fill(FillCommand::UseOrigin);
+        assert_eq!(cluster.phones[0].inbox.contains(&answer), is_answer_expected);
+    }
+    assert_eq!(cluster.list_planners(0), [0]);
 }

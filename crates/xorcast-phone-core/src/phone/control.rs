@@ -108,6 +108,11 @@ impl Phone {
         self.link.epoch
     }
 
+    /// Returns whether the phone knows its cell's planner, and has a connection to it.
+    pub fn is_planner_connected(&self) -> bool {
+        self.link.get_planner().is_some_and(|planner| self.link.connected_replicas.contains(&planner))
+    }
+
     /// Returns whether the driver must drop `message`, because it directs the fill and `replica` is not the planner.
     /// A partitioned planner loses its sharers, and would send every phone to the origin.
     pub fn is_stale_fill_command(&self, replica: ReplicaIndex, message: &CoordinatorMessage) -> bool {

@@ -323,8 +323,11 @@ impl Placement {
         } else {
             self.exchange.next_timeout()
         };
-        let timeouts = [exchange_timeout, self.retire_at, self.radio.repeat_demand_at, self.radio.grace_period_ends_at];
-        timeouts.into_iter().flatten().min()
+        let RadioFill { repeat_demand_at, grace_period_ends_at, planner_timeout_at, .. } = self.radio;
+        [exchange_timeout, self.retire_at, repeat_demand_at, grace_period_ends_at, planner_timeout_at]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     pub fn get_progress(&self) -> FillProgress {

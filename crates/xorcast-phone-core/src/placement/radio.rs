@@ -8,6 +8,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use xorcast_proto::timing::FALLBACK_TIMEOUT;
 use xorcast_proto::{
     ContentId, FILL_DEMAND_INTERVAL, FillCommand, FillReport, FrameHeader, MAX_COLLECTIONS, PhoneId, PhoneMessage,
     PieceIndex, PieceSet, ReplicaIndex, Timestamp,
@@ -30,6 +31,8 @@ const LIVE_REPORT_INTERVAL: Duration = Duration::from_secs(5);
 const OUTAGE_GRACE_PERIOD: Duration = Duration::from_secs(10);
 /// Within that period, a demand that has found no sharer is repeated after this long.
 const OUTAGE_DEMAND_INTERVAL: Duration = Duration::from_secs(1);
+/// A phone with missing pieces that reaches only standbys uses the origin after this long. A takeover takes less.
+const PLANNER_GRACE_PERIOD: Duration = FALLBACK_TIMEOUT.saturating_mul(2);
 
 /// Returns a temporary buffer for the given number of bytes, as [`crate::Storage::create_buffer`] does.
 pub type BufferFactory = Box<dyn Fn(u64) -> io::Result<Arc<dyn Buffer>> + Send>;
@@ -43,6 +46,11 @@ pub(super) struct RadioFill {
     pub grace_period_ends_at: Option<Timestamp>,
     /// The planner has answered the demand of the current assignment with [`FillCommand::UseOrigin`].
     pub is_origin_ordered: bool,
+    is_planner_disconnected: bool,
+    /// The end of the current [`PLANNER_GRACE_PERIOD`].
+    pub planner_timeout_at: Option<Timestamp>,
+    /// That period has ended, and the planner is still disconnected.
+    has_planner_timed_out: bool,
     /// Least recently polled first.
     collections: Vec<Collection>,
     /// The version that the driver is storing.
@@ -109,7 +117,30 @@ impl Placement {
     /// Returns whether the missing pieces come from the radio instead of the origin.
     pub(super) fn is_filling_by_radio(&self) -> bool {
         let radio = &self.radio;
-        self.plan.is_live() && (radio.has_link || radio.grace_period_ends_at.is_some()) && !radio.is_origin_ordered
+        self.plan.is_live()
+            && (radio.has_link || radio.grace_period_ends_at.is_some())
+            && !radio.is_origin_ordered
+            && !radio.has_planner_timed_out
+    }
+
+    /// The driver passes [`crate::Phone::is_planner_connected`] before each [`Self::poll_outputs`].
+    pub fn set_planner_connected(&mut self, is_connected: bool) {
+        self.radio.is_planner_disconnected = !is_connected;
+    }
+
+    /// Only a request causes a takeover, so a demand that cannot reach the planner would otherwise wait without a limit.
+    fn update_planner_timeout(&mut self, now: Timestamp) {
+        let is_waiting = self.radio.is_planner_disconnected
+            && !self.exchange.is_offline()
+            && self.is_fill_allowed
+            && self.is_filling_by_radio()
+            && self.radio.has_link
+            && self.plan.list_contents().next().is_some();
+        let radio = &mut self.radio;
+        radio.planner_timeout_at = is_waiting.then(|| radio.planner_timeout_at.unwrap_or(now + PLANNER_GRACE_PERIOD));
+        let has_timed_out = radio.planner_timeout_at.take_if(|time| *time <= now).is_some()
+            || (radio.has_planner_timed_out && radio.is_planner_disconnected);
+        radio.has_demand_changed |= std::mem::replace(&mut radio.has_planner_timed_out, has_timed_out) != has_timed_out;
     }
 
     pub(super) fn handle_fill_command(&mut self, now: Timestamp, replica: ReplicaIndex, command: FillCommand) {
@@ -185,6 +216,7 @@ impl Placement {
         if std::mem::take(&mut self.radio.has_lost_link) {
             self.radio.grace_period_ends_at.get_or_insert(now + OUTAGE_GRACE_PERIOD);
         }
+        self.update_planner_timeout(now);
         let is_active = self.is_fill_allowed && self.is_filling_by_radio();
         for index in (0..self.radio.collections.len()).rev() {
             let collection = &self.radio.collections[index];

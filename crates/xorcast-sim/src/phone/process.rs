@@ -22,7 +22,7 @@ use crate::runtime::Runtime;
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 
 pub(super) struct Process {
-    phone: Phone,
+    pub(super) phone: Phone,
     /// Each replica's end of the connection. It runs here, when the phone sends: a connection preserves order,
     /// so the result is the same, and the session follows the phone from cell to cell.
     pub sessions: Vec<Option<Session>>,

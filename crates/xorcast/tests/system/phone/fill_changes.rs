@@ -103,7 +103,6 @@ async fn radio_abandons_its_connection_when_the_phone_reconnects() -> Result<()>
 }
 
 #[tokio::test]
-#[should_panic(expected = "the fill of the phone without a planner")]
 async fn phone_that_reaches_only_standbys_gets_a_clip_of_an_idle_match() {
     let _permit = acquire_cluster_permit().await;
     let cluster = start_cluster(0).await.unwrap();
