@@ -239,8 +239,9 @@ impl JobWorkspace {
         for (index, &stripe) in stripes.iter().enumerate() {
             let range = get_stripe_range(manifest, stripe);
             let bytes = get_scratch(&mut self.input, range.len());
-            codeword.read_at(range.start, bytes)?;
-            if hash_bytes(bytes) != manifest.stripe_hashes[usize::from(stripe)] {
+            if codeword.read_at(range.start, bytes).is_err()
+                || hash_bytes(bytes) != manifest.stripe_hashes[usize::from(stripe)]
+            {
                 mismatch = Some(Selection { stripe, entries: Vec::new() });
                 stripes.truncate(index);
                 break;
@@ -336,7 +337,9 @@ impl JobWorkspace {
             (hasher.count()..manifest.size_bytes.min(hasher.count() + HASHED_BYTES_PER_JOB)).step_by(CHUNK_BYTES)
         {
             let chunk = get_scratch(&mut self.input, (manifest.size_bytes - offset).min(CHUNK_BYTES as u64) as usize);
-            clip.read_at(offset, chunk)?;
+            if clip.read_at(offset, chunk).is_err() {
+                return Ok(TaskOutcome::ClipVerified { is_correct: false });
+            }
             hasher.update(chunk);
         }
         Ok(match hasher.count() < manifest.size_bytes {

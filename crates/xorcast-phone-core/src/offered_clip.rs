@@ -1,5 +1,6 @@
 //! A completed clip that the phone keeps, to send its pieces and to answer a repeated request.
 
+use std::cell::Cell;
 use std::io;
 use std::sync::Arc;
 
@@ -29,6 +30,8 @@ pub(crate) struct OfferedClip {
     pub is_encoding: bool,
     /// The time of the last completion or order.
     pub last_used_at: Timestamp,
+    /// A read of a piece has found damage.
+    pub is_damaged: Cell<bool>,
 }
 
 impl OfferedClip {
@@ -45,6 +48,7 @@ impl OfferedClip {
             pending_piece_count: None,
             is_encoding: false,
             last_used_at: Timestamp(0),
+            is_damaged: Cell::new(false),
         }
     }
 
@@ -65,6 +69,14 @@ impl OfferedClip {
 
     /// Reads a piece whose index is below [`Self::count_pieces`].
     pub fn read_piece(&self, piece: PieceIndex, output: &mut [u8]) -> io::Result<()> {
+        let result = self.read_symbols(piece, output);
+        if result.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::TimedOut) {
+            self.is_damaged.set(true);
+        }
+        result
+    }
+
+    fn read_symbols(&self, piece: PieceIndex, output: &mut [u8]) -> io::Result<()> {
         let (segment, piece) = self.map.locate_piece(piece);
         let codeword = &self.codewords[segment];
         let manifest = &codeword.manifest;

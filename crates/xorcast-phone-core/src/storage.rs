@@ -43,8 +43,14 @@ pub trait Storage: Send + Sync {
 
 /// Bytes with positional access, such as an unlinked file. The phone reads only what it has written.
 pub trait Buffer: Any + Debug + Send + Sync {
-    /// Fills all of `output`.
+    /// Fills all of `output`. Any error except [`io::ErrorKind::TimedOut`] means that the stored bytes are damaged.
     fn read_at(&self, offset: u64, output: &mut [u8]) -> io::Result<()>;
+
+    /// Like [`Self::read_at`], but can block and return damaged bytes. It is for a job that checks the result against
+    /// a signed hash, and then replaces only the wrong symbols.
+    fn read_unchecked_at(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
+        self.read_at(offset, output)
+    }
 
     /// Writes all of `bytes`. `offset` can be beyond the end.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;

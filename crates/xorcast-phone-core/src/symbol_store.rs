@@ -109,7 +109,7 @@ impl SymbolLog {
             let (offset, max_length) = self.locate_symbol(selection.stripe, first_position as usize);
             let run = selection.entries[index..].iter().zip(first_position..).take(max_length);
             let run_length = run.take_while(|((position, _), expected)| position == expected).count();
-            self.buffer.read_at(offset, &mut scratch[index * symbol_bytes..][..run_length * symbol_bytes])?;
+            self.buffer.read_unchecked_at(offset, &mut scratch[index * symbol_bytes..][..run_length * symbol_bytes])?;
             index += run_length;
         }
         Ok(selection.entries.iter().map(|(_, entry)| entry.piece).zip(scratch.chunks(symbol_bytes)))

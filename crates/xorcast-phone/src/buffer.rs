@@ -5,6 +5,8 @@
 //! later therefore cannot fail an accepted request.
 //!
 //! A state machine's writes wait on the heap for another thread, so stalled storage neither blocks nor loses them.
+//!
+//! A read checks the checksums of the written bytes, so damage in the file is an error.
 
 use std::any::Any;
 use std::collections::{BTreeMap, VecDeque};
@@ -22,6 +24,7 @@ use xorcast_proto::MAX_SEGMENTS;
 
 use crate::data_file::DataFile;
 use crate::files::{clone_error, require_free_space, run_blocking};
+use crate::page_checksums::{PageChecksums, split_access};
 use crate::wait_limit::WaitLimit;
 
 /// A larger buffer is an unlinked file, which the operating system frees after a crash too.
@@ -154,6 +157,7 @@ struct FileBuffer {
     file: OnceLock<io::Result<DataFile>>,
     /// The blocks that the file could not take, by their offsets. It is locked during file accesses.
     heap_blocks: RwLock<BTreeMap<u64, Vec<u8>>>,
+    checksums: PageChecksums,
     queue: Mutex<WriteQueue>,
     /// Orders the queued writes.
     flush_lock: Mutex<()>,
@@ -168,16 +172,6 @@ struct WriteQueue {
     is_flushing: bool,
 }
 
-/// Splits an access at block boundaries. Yields each block's offset, and the ranges in the block and in the access.
-fn split_access(offset: u64, byte_count: usize) -> impl Iterator<Item = (u64, Range<usize>, Range<usize>)> {
-    let end = offset + byte_count as u64;
-    (offset - offset % BLOCK_BYTES as u64..end).step_by(BLOCK_BYTES).map(move |block_offset| {
-        let shared = offset.max(block_offset)..end.min(block_offset + BLOCK_BYTES as u64);
-        let rebase_range = |base: u64| (shared.start - base) as usize..(shared.end - base) as usize;
-        (block_offset, rebase_range(block_offset), rebase_range(offset))
-    })
-}
-
 impl FileBuffer {
     fn new(directory: &Path, expected_bytes: u64) -> Arc<Self> {
         let (directory, (file, heap_blocks, queue, flush_lock, reader_lock)) =
@@ -189,6 +183,7 @@ impl FileBuffer {
             expected_bytes,
             file,
             heap_blocks,
+            checksums: PageChecksums::default(),
             queue,
             flush_lock,
             reader_lock,
@@ -229,8 +224,12 @@ impl FileBuffer {
             return bytes.map(|bytes| output.copy_from_slice(bytes)).is_some();
         }
         let Some(Ok(file)) = self.file.get() else { return false };
-        self.heap_blocks.try_read().is_some_and(|heap_blocks| heap_blocks.is_empty())
-            && file.read_cached_bytes(offset, &mut [io::IoSliceMut::new(output)])
+        let read = |offset, pages: &mut [u8]| {
+            let is_read = self.heap_blocks.try_read().is_some_and(|heap_blocks| heap_blocks.is_empty())
+                && file.read_cached_bytes(offset, &mut [io::IoSliceMut::new(pages)]);
+            if is_read { Ok(()) } else { Err(io::ErrorKind::WouldBlock.into()) }
+        };
+        self.checksums.try_read_checked(offset, output, read).is_ok()
     }
 
     /// Performs the writes that are queued at the call.
@@ -242,7 +241,7 @@ impl FileBuffer {
     fn flush_next_write(&self) -> io::Result<()> {
         let _guard = self.flush_lock.lock();
         let Some((offset, bytes)) = self.queue.lock().writes.front().cloned() else { return Ok(()) };
-        self.write_blocks(offset, &bytes)?;
+        self.write_with_checksums(offset, &bytes)?;
         self.queue.lock().writes.pop_front();
         Ok(())
     }
@@ -258,10 +257,19 @@ impl FileBuffer {
         }
     }
 
-    fn read_blocks(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
+    fn read_checked(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
         self.flush_writes()?;
+        self.checksums.read_checked(offset, output, |offset, pages| self.read_blocks(offset, pages))
+    }
+
+    fn write_with_checksums(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let read = |offset, page: &mut [u8]| self.read_blocks(offset, page);
+        self.checksums.record_write(offset, bytes, read, || self.write_blocks(offset, bytes))
+    }
+
+    fn read_blocks(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
         let heap_blocks = self.heap_blocks.read();
-        for (block_offset, block_range, output_range) in split_access(offset, output.len()) {
+        for (block_offset, block_range, output_range) in split_access(offset, output.len(), BLOCK_BYTES) {
             match heap_blocks.get(&block_offset) {
                 Some(block) => output[output_range].copy_from_slice(&block[block_range]),
                 None => self
@@ -273,7 +281,7 @@ impl FileBuffer {
     }
 
     fn write_blocks(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        for (block_offset, block_range, input_range) in split_access(offset, bytes.len()) {
+        for (block_offset, block_range, input_range) in split_access(offset, bytes.len(), BLOCK_BYTES) {
             let (input, heap_blocks) = (&bytes[input_range], self.heap_blocks.read());
             if !heap_blocks.contains_key(&block_offset)
                 && self
@@ -295,19 +303,23 @@ impl FileBuffer {
 
 impl Buffer for FileBuffer {
     fn read_at(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
-        let Some(limit) = WaitLimit::get_current() else { return self.read_blocks(offset, output) };
+        let Some(limit) = WaitLimit::get_current() else { return self.read_checked(offset, output) };
         if self.read_cached_bytes(offset, output) {
             return Ok(());
         }
         let buffer = self.this.upgrade().expect("the caller has a reference");
-        let result = limit.run_read(output, move |bytes| buffer.read_blocks(offset, bytes));
+        let result = limit.run_read(output, move |bytes| buffer.read_checked(offset, bytes));
         result.unwrap_or_else(|| Err(io::ErrorKind::TimedOut.into()))
+    }
+
+    fn read_unchecked_at(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
+        self.flush_writes().and_then(|()| self.read_blocks(offset, output))
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let is_in_memory = matches!(self.file.get(), Some(Ok(file)) if file.is_in_memory);
         let Some(limit) = WaitLimit::get_current().filter(|_| !is_in_memory) else {
-            return self.flush_writes().and_then(|()| self.write_blocks(offset, bytes));
+            return self.flush_writes().and_then(|()| self.write_with_checksums(offset, bytes));
         };
         let mut queue = self.queue.lock();
         queue.writes.push_back((offset, bytes.into()));
@@ -385,6 +397,47 @@ mod tests {
         buffer.read_at(3, &mut actual).unwrap();
         assert!(actual == expected[3..]);
         assert_eq!(buffer.heap_blocks.read().len(), 3);
+    }
+
+    #[test]
+    fn overlapping_and_sparse_writes_keep_the_checksums_valid_for_a_concurrent_reader() {
+        let (directory, mut random) = (tempfile::tempdir().unwrap(), fastrand::Rng::with_seed(1));
+        for _ in 0..50 {
+            let (buffer, mut expected) = (FileBuffer::new(directory.path(), 0), vec![7]);
+            buffer.write_at(0, &expected).unwrap();
+            std::thread::scope(|scope| {
+                scope.spawn(|| (0..500).for_each(|_| buffer.read_at(0, &mut [0]).unwrap()));
+                for _ in 0..40 {
+                    let start = random.usize(1..20_000);
+                    let end = start + random.usize(1..9000);
+                    expected.resize(expected.len().max(end), 0);
+                    random.fill(&mut expected[start..end]);
+                    buffer.write_at(start as u64, &expected[start..end]).unwrap();
+                    let offset = random.usize(..expected.len());
+                    let mut actual = vec![0; random.usize(..=expected.len() - offset)];
+                    buffer.read_at(offset as u64, &mut actual).unwrap();
+                    assert!(expected[offset..].starts_with(&actual));
+                }
+            });
+        }
+    }
+
+    /// journal/bug-replay-serves-damaged-clip.md
+    #[tokio::test]
+    async fn damaged_page_fails_each_read_until_its_bytes_are_written_again() {
+        let (directory, limit) = (tempfile::tempdir().unwrap(), WaitLimit::new(Handle::current()));
+        let buffer = FileBuffer::new(directory.path(), 0);
+        buffer.write_at(0, &[7; 10_000]).unwrap();
+        buffer.get_file().unwrap().write_all_at(&[0; 512], 5000).unwrap();
+        assert_eq!(buffer.read_at(5000, &mut [0]).unwrap_err().kind(), io::ErrorKind::InvalidData);
+        let guard = limit.enter();
+        buffer.read_at(5000, &mut [0]).unwrap_err();
+        drop(guard);
+        for range in [0..5100_usize, 5100..10_000] {
+            read_buffer(buffer.clone(), 0..10_000, 10_000).await.unwrap_err();
+            buffer.write_at(range.start as u64, &vec![7; range.len()]).unwrap();
+        }
+        assert!(read_buffer(buffer, 0..10_000, 10_000).await.unwrap() == [7; 10_000]);
     }
 
     #[test]

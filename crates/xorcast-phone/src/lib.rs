@@ -26,6 +26,7 @@ mod files;
 pub mod gateway;
 mod messages;
 mod options;
+mod page_checksums;
 mod phone;
 mod request;
 mod request_events;

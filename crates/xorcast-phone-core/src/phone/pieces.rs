@@ -235,6 +235,14 @@ impl Phone {
         self.remove_clips(|other| other == content, outputs);
     }
 
+    /// Withdraws the offers whose reads have found damage, so that the planner uses other sources.
+    pub(super) fn remove_damaged_clips(&mut self, outputs: &mut Vec<Output>) {
+        let damaged_offers = self.retained.list_completed_clips().filter(|offer| offer.is_damaged.get());
+        for content in Vec::from_iter(damaged_offers.map(|offer| offer.content)) {
+            self.remove_clip(content, outputs);
+        }
+    }
+
     /// Applies [`Self::remove_clip`] to the `retired_contents` of an assignment.
     pub fn set_retired_contents(&mut self, ranges: &[Range<ContentId>], outputs: &mut Vec<Output>) {
         self.retained.retired_contents = ranges.to_vec();

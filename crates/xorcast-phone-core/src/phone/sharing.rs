@@ -146,6 +146,7 @@ impl Phone {
             self.link.send_to_replica(issuer, PhoneMessage::EndLease, outputs);
         }
         let last_batch = (is_current && self.is_sharing()).then(|| self.build_frames(&order, outputs));
+        self.remove_damaged_clips(outputs);
         // Without a request, the renewal extends nothing, and only tells the planner to order no more placement.
         let has_reached_limit = order.is_placement && !self.has_upload_budget(true);
         if let Some(requested_at) = order.lease_requested_at.or(has_reached_limit.then_some(Timestamp(0))) {

@@ -21,7 +21,7 @@ pub struct ReceivedPieces {
 impl ReceivedPieces {
     /// Fills `output` with the pieces of the role's list from `position` on.
     pub fn read_pieces(&self, position: u32, output: &mut [u8]) -> io::Result<()> {
-        self.buffer.read_at(u64::from(position - self.first_position) * self.piece_bytes, output)
+        self.buffer.read_unchecked_at(u64::from(position - self.first_position) * self.piece_bytes, output)
     }
 }
 

@@ -95,6 +95,18 @@ fn evicted_clip_sends_its_recovery_pieces() {
     assert!(frames.is_some(), "an eviction deleted the recovery pieces");
 }
 
+/// journal/bug-replay-serves-damaged-clip.md
+#[test]
+fn damaged_copy_is_no_longer_offered_but_a_slow_one_is() {
+    let (mut fixture, clip) = create_sharer(1, 3);
+    let buffer = fixture.log.get_accepted_clip(0).unwrap().buffer.clone();
+    for (kind, offer_count) in [(std::io::ErrorKind::TimedOut, 1), (std::io::ErrorKind::InvalidData, 0)] {
+        *TestBuffer::downcast(&buffer).read_error.lock().unwrap() = Some(kind);
+        assert!(!can_send_clip(&mut fixture, &clip));
+        assert_eq!(list_offered_counts(&fixture, &clip).len(), offer_count);
+    }
+}
+
 /// journal/bug-watched-clips-exhaust-disk-reserve.md
 #[test]
 fn disk_reserve_of_three_clips_suffices_for_consecutive_requests() {

@@ -171,6 +171,7 @@ pub fn build_frames(round: u16, operands: &[(&Clip, PieceIndex)]) -> FrameBatch 
 #[derive(Debug, Default)]
 pub struct TestBuffer {
     pub bytes: MemoryBuffer,
+    pub read_error: Mutex<Option<io::ErrorKind>>,
     writes: Mutex<Vec<Range<u64>>>,
 }
 
@@ -182,7 +183,7 @@ impl TestBuffer {
 
 impl Buffer for TestBuffer {
     fn read_at(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
-        self.bytes.read_at(offset, output)
+        self.read_error.lock().unwrap().map_or_else(|| self.bytes.read_at(offset, output), |kind| Err(kind.into()))
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -10,9 +10,10 @@ use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Full, StreamBody};
 use hyper::body::Frame;
 
-use super::pins::PinGuard;
+use super::pins::{Pin, PinGuard, PinKind};
+use super::source::RouteContext;
 use crate::ClipVersion;
-use crate::request::{Registry, VersionData};
+use crate::request::VersionData;
 use crate::urls::VersionKey;
 
 const CHUNK_BYTES: usize = 120 << 10;
@@ -31,24 +32,58 @@ pub(super) fn build_streamed_body(chunks: impl Stream<Item = io::Result<Vec<u8>>
 pub(super) struct VersionReader {
     pub version: ClipVersion,
     pub data: VersionData,
-    pub registry: Arc<Registry>,
+    pub context: Arc<RouteContext>,
     pub _pin: Option<PinGuard>,
 }
 
 impl VersionReader {
     /// Requests for the same version share a URL. When the one being read fails or is cancelled, another takes over.
+    /// A damaged copy is replaced with another one, or else with a new download.
     pub async fn read_chunk(&mut self, range: Range<u64>) -> io::Result<Vec<u8>> {
         let key = VersionKey { clip_hash: self.version.clip_hash, content: Some(self.version.content) };
+        let (mut damaged_copies, mut has_requested) = (Vec::new(), false);
         loop {
             let error = match self.data.read_bytes(range.clone(), CHUNK_BYTES).await {
                 Ok(chunk) => return Ok(chunk),
                 Err(error) => error,
             };
-            match self.data.get_error().and_then(|_| self.registry.find_data(key)) {
-                Some((_, data)) if data.get_error().is_none() => self.data = data,
-                _ => return Err(io::Error::other(error)),
+            let is_damaged = self.data.is_complete();
+            damaged_copies.extend(is_damaged.then(|| self.data.clone()));
+            let is_usable = |data: &VersionData| match data.is_complete() {
+                true => !damaged_copies.iter().any(|copy| copy.shares_buffer_with(data)),
+                // The requests of a phone that has been dropped never end.
+                false => data.is_downloading() && !self.data.is_downloading(),
+            };
+            let mut replacement =
+                self.context.registry.list_data(key).into_iter().map(|(_, data)| data).rfind(is_usable);
+            if replacement.is_none() && is_damaged && !std::mem::replace(&mut has_requested, true) {
+                replacement = self.request_new_copy(key).await;
+            }
+            self.data = replacement.ok_or_else(|| io::Error::other(error))?;
+            if is_damaged {
+                self.context.pins.replace_data(self.version, &self.data);
             }
         }
+    }
+
+    /// Returns `None` after a refusal, and unless `key` names a current original: no request can ask for another version.
+    async fn request_new_copy(&mut self, key: VersionKey) -> Option<VersionData> {
+        let (clip_id, _) = self.context.source.get_catalog()?.find_listed_version(key)?;
+        let (version, data) =
+            self.context.request_current_version(&clip_id).await.ok().filter(|(version, _)| key.matches(version))?;
+        // The download outlasts a player's reconnection.
+        let pin = Pin { kind: PinKind::Download, clip_id, version, data: data.clone() };
+        self._pin = Some(self.context.pins.acquire_pin(pin));
+        Some(data)
+    }
+
+    /// Reads the whole version, which replaces `data` if it is damaged.
+    pub async fn repair_copy(&mut self) -> io::Result<()> {
+        let mut range = 0..self.version.size_bytes;
+        while !range.is_empty() {
+            range.start += self.read_chunk(range.clone()).await?.len() as u64;
+        }
+        Ok(())
     }
 
     pub fn into_body(self, range: Range<u64>) -> Body {

@@ -99,6 +99,7 @@ impl Gateway {
     /// Pins a completed clip at its own URL.
     pub(crate) fn retain_clip(&self, clip_id: &str, clip: &Clip) {
         let (clip_id, data) = (clip_id.to_owned(), VersionData::Buffer(clip.buffer.clone(), clip.duration));
+        self.pins.replace_data(clip.version, &data);
         drop(self.pins.acquire_pin(Pin { kind: PinKind::Retained, clip_id, version: clip.version, data }));
     }
 

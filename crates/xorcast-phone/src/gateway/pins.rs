@@ -133,6 +133,18 @@ impl Pins {
         PinGuard { pin: Some(pin), pins: self.clone() }
     }
 
+    /// Makes the pins of `version` hold `data` instead of another copy, which can be damaged.
+    pub fn replace_data(&self, version: ClipVersion, data: &VersionData) {
+        for entry in self.entries.lock().iter_mut() {
+            if entry.pin.version == version && entry.pin.data.is_complete() && !entry.pin.data.shares_buffer_with(data)
+            {
+                let pin = Arc::new(Pin { data: data.clone(), ..Pin::clone(&entry.pin) });
+                *entry = Entry { pin, released_at: get_timestamp() };
+            }
+        }
+        self.releases.notify_one();
+    }
+
     pub fn find_pin(&self, kind: PinKind, key: VersionKey) -> Option<Pin> {
         let entries = self.entries.lock();
         let mut pins = entries.iter().map(|entry| &*entry.pin);

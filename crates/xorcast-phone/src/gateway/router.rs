@@ -1,5 +1,7 @@
 //! Selects the route of an authorized request.
 
+use std::sync::Arc;
+
 use hyper::http::request::Parts;
 use hyper::{Method, StatusCode};
 
@@ -14,7 +16,7 @@ use crate::urls::parse_stream_id;
 
 /// The state of a running gateway's routes.
 pub(super) struct Router {
-    pub context: RouteContext,
+    pub context: Arc<RouteContext>,
     pub open_streams: OpenStreams,
 }
 

@@ -25,6 +25,7 @@ pub trait ClipSource: Send + Sync + 'static {
 
 /// What the routes of one gateway share.
 pub(super) struct RouteContext {
+    this: Weak<Self>,
     pub source: Box<dyn ClipSource>,
     pub registry: Arc<Registry>,
     pub pins: Arc<Pins>,
@@ -33,8 +34,9 @@ pub(super) struct RouteContext {
 }
 
 impl RouteContext {
-    pub fn new(source: impl ClipSource, registry: Arc<Registry>, pins: Arc<Pins>) -> Self {
-        Self { source: Box::new(source), registry, pins, requests_by_clip: Mutex::default() }
+    pub fn new(source: impl ClipSource, registry: Arc<Registry>, pins: Arc<Pins>) -> Arc<Self> {
+        let (source, requests_by_clip) = (Box::new(source), Mutex::default());
+        Arc::new_cyclic(|this| Self { this: this.clone(), source, registry, pins, requests_by_clip })
     }
 
     /// Joins the clip's open download if its version is still current, or else waits for a new admission.
@@ -89,6 +91,6 @@ impl RouteContext {
     }
 
     pub fn open_reader(&self, version: ClipVersion, data: VersionData) -> VersionReader {
-        VersionReader { version, data, registry: self.registry.clone(), _pin: None }
+        VersionReader { version, data, context: self.this.upgrade().expect("the caller has a reference"), _pin: None }
     }
 }

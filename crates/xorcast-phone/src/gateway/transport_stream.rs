@@ -39,7 +39,13 @@ pub(super) async fn serve_playlist(request: &Parts, mut reader: VersionReader) -
         _ => (PACKETS_NAME, size_bytes / stride * PACKET_BYTES),
     };
     let is_complete = reader.data.is_complete();
-    let mut points = find_seek_points(&reader.data, is_complete, (size_bytes, duration), stride).await?;
+    let mut points = match find_seek_points(&reader.data, is_complete, (size_bytes, duration), stride).await {
+        Ok(points) => points,
+        Err(_) => {
+            reader.repair_copy().await.map_err(|error| HttpError::new(StatusCode::BAD_GATEWAY, error))?;
+            find_seek_points(&reader.data, true, (size_bytes, duration), stride).await?
+        }
+    };
     let is_video_element = request.headers.get("sec-fetch-dest").is_some_and(|value| value == "video");
     // Other players would wait for the whole range between two IDR frames, which can be the whole clip.
     if !is_video_element {

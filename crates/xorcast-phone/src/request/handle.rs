@@ -59,10 +59,6 @@ impl RequestHandle {
         self.state.borrow().result.is_none()
     }
 
-    pub fn has_failed(&self) -> bool {
-        matches!(self.state.borrow().result, Some(Err(_)))
-    }
-
     /// Returns `None` before the acceptance.
     pub fn get_version(&self) -> Option<ClipVersion> {
         self.state.borrow().acceptance.as_ref().map(|accepted| accepted.clip)
@@ -107,7 +103,11 @@ impl RequestHandle {
             control.request_range(self.serial, range.clone());
         }
         let (buffer, end) = self.wait_for_state(find_readable_end).await?;
-        Ok(read_buffer(buffer, range.start..end.min(range.end), max_bytes).await.map_err(DownloadError::from)?)
+        if let Ok(bytes) = read_buffer(buffer, range.start..end.min(range.end), max_bytes).await {
+            return Ok(bytes);
+        }
+        // An open download finds the damage in its check of the whole clip, and completes in a new buffer.
+        Ok(read_buffer(self.wait_for_clip().await?.buffer, range, max_bytes).await.map_err(DownloadError::from)?)
     }
 
     pub fn seek_to(&self, position: Duration) {

@@ -9,7 +9,7 @@ use xorcast_phone_core::{Buffer, ClipVersion, CompletedClip, DownloadError};
 use xorcast_proto::{Hash, Rendition};
 
 use super::clip::Clip;
-use super::handle::RequestHandle;
+use super::handle::{RequestHandle, RequestState};
 use crate::buffer::read_buffer;
 use crate::error::RequestError;
 use crate::urls::{VersionKey, format_version_url};
@@ -49,7 +49,10 @@ impl VersionData {
     pub fn get_buffer(&self) -> Option<Arc<dyn Buffer>> {
         match self {
             Self::Buffer(buffer, _) => Some(buffer.clone()),
-            Self::Request(request) => Some(request.state.borrow().acceptance.as_ref()?.buffer.clone()),
+            Self::Request(request) => match &*request.state.borrow() {
+                RequestState { result: Some(Ok(clip)), .. } => Some(clip.buffer.clone()),
+                state => Some(state.acceptance.as_ref()?.buffer.clone()),
+            },
         }
     }
 
@@ -104,25 +107,35 @@ impl Registry {
     }
 
     pub(crate) fn has_whole_clip(&self, clip_hash: Hash) -> bool {
-        self.find_completed_clip(VersionKey { clip_hash, content: None }).is_some()
+        !self.list_completed_clips(VersionKey { clip_hash, content: None }).is_empty()
     }
 
     /// Prefers a whole clip to a request that has not failed, and that to a failed one.
     pub(crate) fn find_data(&self, key: VersionKey) -> Option<(ClipVersion, VersionData)> {
+        self.list_data(key).pop()
+    }
+
+    /// Returns the candidates of [`Self::find_data`], from the least preferred.
+    pub(crate) fn list_data(&self, key: VersionKey) -> Vec<(ClipVersion, VersionData)> {
         // Dropping a request locks the phone's state, so none is upgraded while `self.requests` is locked.
         let requests = self.requests.lock().clone();
         let accepted = requests.iter().filter_map(Weak::upgrade).filter_map(|request| {
             request.get_version().filter(|version| key.matches(version)).map(|version| (version, request))
         });
-        let request = accepted.max_by_key(|(_, request)| !request.has_failed());
-        let request = request.map(|(version, request)| (version, VersionData::Request(request)));
-        self.find_completed_clip(key).or(request)
+        let mut data = Vec::from_iter(accepted.map(|(version, request)| (version, VersionData::Request(request))));
+        data.sort_by_cached_key(|(_, data)| data.get_error().is_none());
+        data.extend(self.list_completed_clips(key));
+        data
     }
 
-    fn find_completed_clip(&self, key: VersionKey) -> Option<(ClipVersion, VersionData)> {
+    /// The last copy is the one that was verified most recently.
+    fn list_completed_clips(&self, key: VersionKey) -> Vec<(ClipVersion, VersionData)> {
         let clips = self.completed_clips.lock();
-        let mut candidates = clips.iter().filter(|(version, ..)| key.matches(version));
+        let candidates = clips.iter().filter(|(version, ..)| key.matches(version));
         candidates
-            .find_map(|(version, buffer, duration)| Some((*version, VersionData::Buffer(buffer.upgrade()?, *duration))))
+            .filter_map(|(version, buffer, duration)| {
+                Some((*version, VersionData::Buffer(buffer.upgrade()?, *duration)))
+            })
+            .collect()
     }
 }

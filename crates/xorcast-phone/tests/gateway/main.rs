@@ -130,6 +130,19 @@ async fn head_has_the_headers_of_get_and_no_body() {
     }
 }
 
+/// journal/bug-repaired-clip-serves-damaged-copy.md
+#[tokio::test]
+async fn version_url_serves_the_intact_one_of_two_copies() {
+    for damaged_index in 0..2 {
+        let (gateway, mut copies) = (start_gateway().0, [build_clip(), build_clip()]);
+        copies[damaged_index].buffer = Arc::new(MemoryBuffer::default());
+        copies[damaged_index].buffer.write_at(0, &generate_content()[..CLIP_BYTES / 2]).unwrap();
+        let clips = copies.map(|copy| gateway.get_registry().register_clip(copy, Rendition::Original, None));
+        let response = send_request(Method::GET, &clips[1].url, &[]).await;
+        assert!(response.bytes().await.unwrap() == generate_content());
+    }
+}
+
 #[tokio::test]
 async fn ranges_follow_rfc_9110() {
     let ((gateway, _), content) = (start_gateway(), generate_content());

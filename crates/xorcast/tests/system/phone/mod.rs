@@ -3,6 +3,8 @@
 mod app_api;
 mod cache_faults;
 mod current_version;
+#[cfg(target_os = "linux")]
+mod damaged_copies;
 mod fill_changes;
 mod network_change;
 mod posters;
