@@ -106,12 +106,15 @@ impl Catalog {
     }
 
     /// Returns whether the listing shows that `version`, an original, is no longer current. A restore from a backup can
-    /// make an earlier version current again.
+    /// make an earlier version current again. `clip segment` changes only the content ID.
     pub(crate) fn is_outdated(&self, clip_id: &str, version: &ClipVersion) -> bool {
         let state = self.0.state.borrow();
         let is_known = state.summary.is_some_and(|summary| summary.revision.next_content > version.content);
         match state.listing.find_clip(clip_id) {
-            Some(clip) if is_known => (clip.version, clip.original.clip_hash) != (version.version, version.clip_hash),
+            Some(clip) if is_known => {
+                (clip.version, clip.original.clip_hash, clip.original.content)
+                    != (version.version, version.clip_hash, version.content)
+            }
             Some(clip) => clip.version > version.version,
             None => is_known,
         }

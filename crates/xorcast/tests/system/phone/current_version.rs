@@ -200,3 +200,31 @@ async fn unlisted_id_that_ends_with_an_extension_names_no_other_clip() -> Result
     assert!(read_clip("0.mp4").await? == generate_clip("", 0).content);
     Ok(())
 }
+
+/// journal/bug-listed-url-404-after-segment.md
+#[tokio::test]
+async fn listed_url_of_a_segmented_clip_does_not_join_the_download_of_its_old_encoding() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let cluster = start_cluster(1).await?;
+    let (mut options, is_link_up) = (cluster.build_app_options(PHONE, 0), watch::Sender::new(false));
+    for origin in &mut options.cluster.origins {
+        origin.fetch_address = start_proxy(origin.fetch_address.to_string(), is_link_up.subscribe()).await?.into();
+    }
+    let (phone, client) = (Phone::start(options).await?, build_loopback_client());
+    assert!(phone.get_catalog().wait_until_synchronized(TIMEOUT).await);
+    let get_url = || phone.get_catalog().find_clip("0").unwrap().url;
+    let old_url = get_url();
+    let old_response = client.get(&old_url).send().await?;
+    let mut command = tokio::process::Command::new(XORCAST);
+    command.args(["clip", "segment", "0", "--duration", "60"]).current_dir(cluster.get_directory());
+    assert!(command.output().await?.status.success());
+    wait_until("the new URL", TIMEOUT, async || Ok(get_url() != old_url)).await?;
+    assert!(!phone.get_catalog().find_clip("0").unwrap().starts_from_cache, "the first download has ended");
+    let new_response = client.get(get_url()).send().await?;
+    assert_eq!(new_response.status(), 200);
+    is_link_up.send_replace(true);
+    for response in [old_response, new_response] {
+        assert!(response.bytes().await? == generate_clip("0", 0).content);
+    }
+    Ok(())
+}
