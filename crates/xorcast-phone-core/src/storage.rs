@@ -39,6 +39,11 @@ pub trait Storage: Send + Sync {
     fn lacks_space(&self, buffer_count: u64, expected_bytes: u64) -> bool {
         self.create_buffer(buffer_count * expected_bytes).is_err_and(|error| error.kind() == io::ErrorKind::StorageFull)
     }
+
+    /// Asks the driver to drop its reference to one completed clip that it need not keep. Returns whether it has.
+    fn release_clip(&self) -> bool {
+        false
+    }
 }
 
 /// Bytes with positional access, such as an unlinked file. The phone reads only what it has written.
@@ -57,7 +62,7 @@ pub trait Buffer: Any + Debug + Send + Sync {
 }
 
 impl dyn Buffer {
-    pub(crate) fn occupies_storage(&self) -> bool {
+    pub fn occupies_storage(&self) -> bool {
         !(self as &dyn Any).is::<MemoryBuffer>()
     }
 }

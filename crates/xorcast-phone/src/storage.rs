@@ -3,7 +3,7 @@
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 
 use tokio::sync::{Notify, watch};
 use xorcast_phone_core::{Buffer, PieceRead, Storage};
@@ -13,6 +13,7 @@ use crate::buffer::lacks_buffer_space;
 use crate::cache::{PieceCache, clear_index};
 use crate::create_buffer;
 use crate::files::{RecordFormat, open_data_file};
+use crate::gateway::Gateway;
 use crate::settings::{Settings, SettingsFile};
 
 /// Names the cluster whose content IDs the cache and the listing have. Releases before 0.4.0 did not write it.
@@ -30,6 +31,8 @@ pub(crate) struct DiskStorage {
     pub deletion_found: Notify,
     /// Changes when the directory has been created again, so that every file must be written again.
     pub recreations: watch::Sender<()>,
+    /// Its pins hold buffers.
+    pub gateway: OnceLock<Weak<Gateway>>,
     directory: PathBuf,
     cluster_id: String,
 }
@@ -45,8 +48,9 @@ impl DiskStorage {
             open_data_file(&directory.join(LISTING_FILE))?.set_len(0)?;
         }
         let (cache, directory) = (PieceCache::open(directory, piece_bytes)?, directory.to_owned());
-        let (damage_found, deletion_found, recreations) = Default::default();
-        let storage = Self { cache, settings_file, damage_found, deletion_found, recreations, directory, cluster_id };
+        let (damage_found, deletion_found, recreations, gateway) = Default::default();
+        let storage =
+            Self { cache, settings_file, damage_found, deletion_found, recreations, gateway, directory, cluster_id };
         if stored_id.as_ref() != Some(&storage.cluster_id) {
             storage.save_cluster_id();
         }
@@ -103,5 +107,9 @@ impl Storage for DiskStorage {
 
     fn lacks_space(&self, buffer_count: u64, expected_bytes: u64) -> bool {
         lacks_buffer_space(&self.directory, buffer_count, expected_bytes)
+    }
+
+    fn release_clip(&self) -> bool {
+        self.gateway.get().and_then(Weak::upgrade).is_some_and(|gateway| gateway.release_retained_clip())
     }
 }

@@ -265,7 +265,7 @@ impl Phone {
     pub(super) fn reclaim_space(&mut self, size_bytes: u64, outputs: &mut Vec<Output>) {
         let mut has_deleted = false;
         while self.storage.lacks_space(DOWNLOAD_BUFFER_COUNT, size_bytes)
-            && self.retained.delete_next_copy(&*self.storage)
+            && (self.retained.delete_next_copy(&*self.storage) || self.storage.release_clip())
         {
             has_deleted = true;
         }

@@ -146,6 +146,21 @@ fn full_disk_deletes_only_the_oldest_clip_that_the_app_does_not_hold() {
     assert!(fixture.has_sent(0, PhoneMessage::Status(status)));
 }
 
+/// journal/bug-console-clips-exhaust-disk-reserve.md
+#[test]
+fn full_disk_makes_the_driver_release_only_the_necessary_clips() {
+    let mut fixture = create_sharer_with_space(4);
+    for content in 0..3 {
+        complete_clip(&mut fixture, content, 100);
+        let buffer = fixture.log.get_accepted_clip(content.into()).unwrap().buffer.clone();
+        fixture.storage.releasable_clips.lock().unwrap().push(buffer);
+    }
+    fixture.log = OutputLog::default();
+    complete_clip(&mut fixture, 3, 100);
+    assert!(fixture.log.get_accepted_clip(3).is_some(), "{:?}", fixture.log.events);
+    assert_eq!(fixture.storage.releasable_clips.lock().unwrap().len(), 2);
+}
+
 #[test]
 fn copy_has_no_recovery_pieces_without_space_for_the_next_download() {
     for (clip_count, expected_piece_count) in [(3, 100), (4, 200)] {

@@ -206,6 +206,8 @@ pub struct TestStorage {
     /// `None` is a damaged piece.
     pieces: Mutex<BTreeMap<(ContentId, PieceIndex), StoredPiece>>,
     pub is_full: AtomicBool,
+    /// The references that [`Storage::release_clip`] drops.
+    pub releasable_clips: Mutex<Vec<Arc<dyn Buffer>>>,
     /// Limits the total expected size of the buffers that exist at one time.
     pub max_buffer_bytes: Mutex<Option<u64>>,
     buffer_sizes: Mutex<Vec<(Weak<TestBuffer>, u64)>>,
@@ -254,6 +256,10 @@ impl Storage for TestStorage {
         let buffer = Arc::new(TestBuffer::default());
         buffer_sizes.push((Arc::downgrade(&buffer), expected_bytes));
         Ok(buffer)
+    }
+
+    fn release_clip(&self) -> bool {
+        self.releasable_clips.lock().unwrap().pop().is_some()
     }
 }
 

@@ -13,6 +13,7 @@ use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWrite
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
+use crate::gateway::CLIP_RETENTION;
 use crate::messages::{Command, Event, RequestTag, encode_line};
 use crate::request::RequestHandle;
 use crate::request_events::report_request;
@@ -23,8 +24,6 @@ const MAX_LINE_BYTES: usize = 64 << 10;
 /// The console never stops reading commands, because the next one can be an opt-out.
 const MAX_QUEUED_EVENTS: usize = 1 << 16;
 const FILL_PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
-/// The URL of a `Completed` event is valid for at least this long, and afterwards while the gateway retains the clip.
-const CLIP_RETENTION: Duration = Duration::from_secs(30);
 /// At the end, the parent has this long to read the remaining events.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 

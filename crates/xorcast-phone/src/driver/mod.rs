@@ -95,6 +95,7 @@ impl Driver {
         let decode_mb_s =
             run_blocking(move || xorcast_phone_core::measure_decode_rate(geometry, get_thread_cpu_time)).await;
         let (gateway, listener) = Gateway::bind(options.gateway_port, geometry).map_err(StartError::Gateway)?;
+        storage.gateway.get_or_init(|| Arc::downgrade(&gateway));
 
         let config = PhoneConfig {
             phone,

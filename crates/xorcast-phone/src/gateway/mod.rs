@@ -39,11 +39,13 @@ use hyper::{Method, Request};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::sync::Notify;
 use tokio::task::{AbortHandle, JoinSet};
+use xorcast_net::get_timestamp;
 use xorcast_proto::Geometry;
 
 pub use self::access::parse_origin;
 use self::access::{AllowedOrigins, Secret, add_cors_headers, build_preflight_response};
 pub use self::listener::Listener;
+pub(crate) use self::pins::CLIP_RETENTION;
 pub use self::pins::{IDLE_DOWNLOAD_TIMEOUT, MAX_IDLE_DOWNLOADS};
 use self::pins::{Pin, PinKind, Pins};
 use self::response::{HttpError, Response};
@@ -101,6 +103,11 @@ impl Gateway {
         let (clip_id, data) = (clip_id.to_owned(), VersionData::Buffer(clip.buffer.clone(), clip.duration));
         self.pins.replace_data(clip.version, &data);
         drop(self.pins.acquire_pin(Pin { kind: PinKind::Retained, clip_id, version: clip.version, data }));
+    }
+
+    /// Implements [`xorcast_phone_core::Storage::release_clip`] for the clips of [`Self::retain_clip`].
+    pub(crate) fn release_retained_clip(&self) -> bool {
+        self.pins.release_retained_pin(get_timestamp())
     }
 
     pub fn allow_origin(&self, origin: &str) -> Result<(), InvalidOrigin> {

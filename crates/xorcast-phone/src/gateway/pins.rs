@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::stream::{self, StreamExt};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 use xorcast_net::{get_timestamp, sleep_until};
 use xorcast_proto::{Geometry, MAX_OFFERS_PER_PHONE, Timestamp, fits_phone_size_limit};
@@ -24,6 +24,8 @@ pub const IDLE_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(3);
 pub const MAX_IDLE_DOWNLOADS: usize = 2;
 /// A version is kept this long after its last reader has left, which covers a pause during halftime.
 const PIN_TIMEOUT: Duration = Duration::from_secs(30 * 60);
+/// The URL of the console's `Completed` event is valid for at least this long, and afterwards while it is pinned.
+pub(crate) const CLIP_RETENTION: Duration = Duration::from_secs(30);
 /// The streams of one version count once against the other limits.
 const MAX_STREAM_PINS_PER_VERSION: usize = MAX_OFFERS_PER_PHONE;
 
@@ -113,9 +115,33 @@ impl Pins {
         }
     }
 
+    /// Also returns the pins' data, which the caller must drop after the guard. Dropping an open request locks the
+    /// phone's state, and [`Self::release_retained_pin`] takes the two locks in the other order.
+    fn lock_entries(&self) -> (Vec<VersionData>, MutexGuard<'_, Vec<Entry>>) {
+        let entries = self.entries.lock();
+        (entries.iter().map(|entry| entry.pin.data.clone()).collect(), entries)
+    }
+
+    /// Releases the least recently used pin of the console that holds a file and has been idle for [`CLIP_RETENTION`].
+    /// Returns whether there was one.
+    pub fn release_retained_pin(&self, now: Timestamp) -> bool {
+        let mut entries = self.entries.lock();
+        let is_releasable = |entry: &Entry| {
+            let Pin { kind, data, .. } = &*entry.pin;
+            *kind == PinKind::Retained
+                && entry.get_expiry().is_some()
+                && entry.released_at + CLIP_RETENTION <= now
+                && data.is_complete()
+                && data.get_buffer().is_some_and(|buffer| buffer.occupies_storage())
+                && !entries.iter().any(|other| other.pin.kind != *kind && other.pin.data.shares_buffer_with(data))
+        };
+        entries.iter().position(is_releasable).map(|index| entries.remove(index)).is_some()
+    }
+
     /// Adds `pin`, unless its version has an intact pin of its kind.
     pub fn acquire_pin(self: &Arc<Self>, mut pin: Pin) -> PinGuard {
-        let mut entries = self.entries.lock();
+        let _new_data = pin.data.clone();
+        let (_data, mut entries) = self.lock_entries();
         let mut intact_pins = entries.iter().map(|entry| &entry.pin).filter(|other| other.data.get_error().is_none());
         if let Some(other) = intact_pins.find(|other| other.shares_data_with(&pin)) {
             pin.data = other.data.clone();
@@ -152,7 +178,8 @@ impl Pins {
     }
 
     pub fn release_pins(&self, key: VersionKey, is_released: impl Fn(PinKind) -> bool) {
-        self.entries.lock().retain(|Entry { pin, .. }| !(key.matches(&pin.version) && is_released(pin.kind)));
+        let (_data, mut entries) = self.lock_entries();
+        entries.retain(|Entry { pin, .. }| !(key.matches(&pin.version) && is_released(pin.kind)));
     }
 
     /// Runs until the future is dropped.
@@ -168,13 +195,14 @@ impl Pins {
             }
             let is_taken_down =
                 |pin: &Pin| catalog.is_some_and(|catalog| catalog.is_taken_down(&pin.clip_id, &pin.version));
-            self.entries.lock().retain(|Entry { pin, .. }| pin.kind.is_stream() || !is_taken_down(pin));
+            let (_data, mut entries) = self.lock_entries();
+            entries.retain(|Entry { pin, .. }| pin.kind.is_stream() || !is_taken_down(pin));
         }
     }
 
     /// Applies the timeouts and the limits, which are those of the clips that a phone keeps. Returns the next expiry.
     fn evict_pins(&self) -> Option<Timestamp> {
-        let (now, mut entries) = (get_timestamp(), self.entries.lock());
+        let (now, (_data, mut entries)) = (get_timestamp(), self.lock_entries());
         let (mut idle_download_count, mut piece_counts) = (0, Vec::new());
         let mut retained_pins = Vec::<Pin>::new();
         entries.reverse();
@@ -204,5 +232,35 @@ impl Pins {
         });
         entries.reverse();
         entries.iter().filter_map(Entry::get_expiry).min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use xorcast_proto::ContentId;
+
+    use super::*;
+
+    /// journal/bug-console-clips-exhaust-disk-reserve.md
+    #[test]
+    fn full_disk_releases_only_the_idle_console_pins_that_hold_a_file() {
+        let (directory, size_bytes) = (tempfile::tempdir().unwrap(), 5 << 20);
+        let pins = Arc::new(Pins::new(Geometry::for_clip_size(size_bytes)));
+        let acquire_pin = |content, kind, size_bytes| {
+            let (content, media_type) = (ContentId(content), Default::default());
+            let version = ClipVersion { content, version: 1, clip_hash: [0; 32], size_bytes, media_type };
+            let data = VersionData::Buffer(crate::create_buffer(directory.path(), size_bytes).unwrap(), None);
+            pins.acquire_pin(Pin { kind, clip_id: String::new(), version, data })
+        };
+        let _reader = acquire_pin(0, PinKind::Retained, size_bytes);
+        acquire_pin(1, PinKind::Version, size_bytes);
+        acquire_pin(2, PinKind::Retained, 1);
+        acquire_pin(3, PinKind::Retained, size_bytes);
+        acquire_pin(4, PinKind::Retained, size_bytes);
+        assert!(!pins.release_retained_pin(get_timestamp()));
+        let now = get_timestamp() + CLIP_RETENTION;
+        assert!(pins.release_retained_pin(now));
+        assert_eq!(Vec::from_iter(pins.entries.lock().iter().map(|entry| entry.pin.version.content.0)), [0, 1, 2, 4]);
+        assert_eq!([(); 2].map(|()| pins.release_retained_pin(now)), [true, false]);
     }
 }

@@ -134,6 +134,9 @@ impl RequestHandle {
 
 impl Drop for RequestHandle {
     fn drop(&mut self) {
-        self.cancel_request();
+        // An ended request can be dropped while the phone's state is locked.
+        if self.is_open() {
+            self.cancel_request();
+        }
     }
 }
