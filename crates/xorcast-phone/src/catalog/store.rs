@@ -38,6 +38,8 @@ pub(super) struct CatalogStore {
     pub poster_limits: watch::Sender<PosterLimits>,
     /// An upper bound on the size of the stored posters, or `None` if unknown. Its lock orders their changes.
     poster_bytes: Arc<Mutex<Option<u64>>>,
+    /// The posters whose latest read since the start has matched their hash.
+    verified_posters: Mutex<BTreeSet<Hash>>,
     directory: PathBuf,
     min_free_bytes: u64,
     /// An operation holds it, which keeps the directory locked.
@@ -47,8 +49,15 @@ pub(super) struct CatalogStore {
 impl CatalogStore {
     pub fn new(options: &PhoneOptions, storage: &Arc<DiskStorage>) -> Self {
         let (directory, min_free_bytes) = (options.data_directory.clone(), options.min_free_bytes);
-        let (poster_limits, poster_bytes) = Default::default();
-        Self { poster_limits, poster_bytes, directory, min_free_bytes, storage: Arc::downgrade(storage) }
+        let (poster_limits, poster_bytes, verified_posters) = Default::default();
+        Self {
+            poster_limits,
+            poster_bytes,
+            verified_posters,
+            directory,
+            min_free_bytes,
+            storage: Arc::downgrade(storage),
+        }
     }
 
     /// A listing that cannot be read, such as one of a later format version, counts as empty.
@@ -59,9 +68,10 @@ impl CatalogStore {
 
     /// Also deletes the posters that `listing` does not name.
     pub async fn save_listing(&self, listing: Listing) -> io::Result<()> {
+        let hashes: BTreeSet<_> = listing.list_clips().filter_map(|clip| Some(clip.poster?.hash)).collect();
+        self.verified_posters.lock().retain(|hash| hashes.contains(hash));
         self.run_operation(move |directory| {
-            let posters = listing.list_clips().filter_map(|clip| clip.poster);
-            let paths: BTreeSet<_> = posters.map(|poster| get_poster_path(directory, &poster.hash)).collect();
+            let paths: BTreeSet<_> = hashes.iter().map(|hash| get_poster_path(directory, hash)).collect();
             let unused_files = list_poster_files(directory).into_iter().filter(|(path, _)| !paths.contains(path));
             unused_files.for_each(|(path, _)| _ = fs::remove_file(path));
             write_file(&directory.join(NEW_LISTING_FILE), &encode_listing(&listing), 0)?;
@@ -70,21 +80,32 @@ impl CatalogStore {
         .await
     }
 
+    /// Reads an intact poster only once after each start, because a power loss can keep its length but not its bytes.
     pub async fn has_poster(&self, poster: ListedPoster) -> bool {
+        let is_verified = self.verified_posters.lock().contains(&poster.hash);
+        self.has_poster_file(poster).await && (is_verified || self.load_poster(poster.hash).await.is_some())
+    }
+
+    async fn has_poster_file(&self, poster: ListedPoster) -> bool {
         let metadata = self.run_operation(move |directory| get_poster_path(directory, &poster.hash).metadata()).await;
         metadata.is_ok_and(|metadata| metadata.len() == u64::from(poster.size_bytes))
     }
 
     pub async fn load_poster(&self, hash: Hash) -> Option<Bytes> {
-        let data = self.run_operation(move |directory| fs::read(get_poster_path(directory, &hash))).await.ok()?;
-        (hash_bytes(&data) == hash).then(|| data.into())
+        let data = self.run_operation(move |directory| fs::read(get_poster_path(directory, &hash))).await;
+        let data = data.ok().filter(|data| hash_bytes(data) == hash);
+        match data {
+            Some(_) => self.verified_posters.lock().insert(hash),
+            None => self.verified_posters.lock().remove(&hash),
+        };
+        data.map(Bytes::from)
     }
 
     pub async fn has_poster_space(&self, poster: ListedPoster) -> bool {
         let fits = move |directory: &Path, total_bytes: &mut u64, limits: PosterLimits| {
             Ok(fits_limit(directory, total_bytes, poster.size_bytes.into(), limits.available_bytes))
         };
-        self.change_posters(fits).await.unwrap_or(false)
+        self.has_poster_file(poster).await || self.change_posters(fits).await.unwrap_or(false)
     }
 
     /// Fails with [`io::ErrorKind::QuotaExceeded`] if the poster does not fit [`PosterLimits::available_bytes`].

@@ -97,3 +97,20 @@ async fn concurrent_reads_fail_over_from_a_paused_replica_once() -> Result<()> {
     cluster.pause_node(NodeId::Coordinator(2));
     try_join_all(phones.iter().map(|phone| assert_posters_are_served(phone, POSTER_COUNT, 100))).await.map(drop)
 }
+
+/// journal/bug-damaged-poster-not-stored-again.md
+#[tokio::test]
+async fn fill_replaces_a_damaged_poster_of_the_right_length_within_a_full_quota() -> Result<()> {
+    const POSTER_BYTES: usize = 50_000;
+    let _permit = acquire_cluster_permit().await;
+    let cluster = start_cluster(0).await?;
+    publish_posters(&cluster, 1, POSTER_BYTES).await?;
+    let expected = generate_poster(0, POSTER_BYTES).data;
+    let directory = cluster.phone_launcher.get_data_directory(PHONE).join("posters");
+    let path = directory.join(xorcast_coding::format_hash(&xorcast_coding::hash_bytes(&expected)));
+    std::fs::create_dir_all(directory)?;
+    std::fs::write(&path, [0; POSTER_BYTES])?;
+    let phone = Phone::start(cluster.build_app_options(PHONE, 3 * POSTER_BYTES as u64 / 2)).await?;
+    phone.set_fill_allowed(true);
+    wait_until("the poster's repair", TIMEOUT, async || Ok(std::fs::read(&path)? == expected)).await
+}
