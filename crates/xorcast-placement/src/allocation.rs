@@ -1,7 +1,7 @@
 //! The division of a typical phone's quota among the clips.
 
 use serde::{Deserialize, Serialize};
-use xorcast_proto::{ContentId, Hash, Layout, Rendition, VenueParameters};
+use xorcast_proto::{ContentId, Hash, Layout, Rendition, Role, VenueParameters};
 
 use crate::low_rendition::allocate_low_renditions;
 use crate::optimizer::Optimizer;
@@ -9,6 +9,8 @@ use crate::revision::{DownloadLedger, Revision};
 
 /// [`ClipAllocation::millipiece_count`] of one piece.
 pub const MILLIPIECES_PER_PIECE: u32 = 1000;
+/// The number of roles over which [`Allocation::convert_to_quota`] averages the piece counts.
+const SAMPLE_ROLE_COUNT: u32 = 250;
 
 /// What the allocation needs to know of a clip version.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -51,6 +53,7 @@ pub struct Allocation {
     /// Every clip of the input, by descending priority, and the low renditions last. A top-up appends its clips.
     pub clips: Vec<ClipAllocation>,
     /// Millionths of a phone's storage that stay empty, because filling them would exceed a download limit.
+    /// At least 1 if the limit between matches has kept any clip below its optimum.
     pub(crate) unallocated_millionths: u32,
     pub(crate) ledger: DownloadLedger,
 }
@@ -72,6 +75,27 @@ impl Allocation {
     pub fn reset_download_limit(&mut self) {
         self.ledger = DownloadLedger::default();
     }
+
+    /// Returns whether the download limit has kept this allocation from its optimum, and has been renewed since.
+    pub fn can_continue_revision(&self) -> bool {
+        self.unallocated_millionths > 0 && self.ledger == DownloadLedger::default()
+    }
+
+    /// Returns this allocation with the mean piece counts that it assigns to a phone with `typical_quota_bytes`.
+    fn convert_to_quota(&self, typical_quota_bytes: u64) -> Self {
+        let mut converted = Self { typical_quota_bytes, ..self.clone() };
+        if typical_quota_bytes != self.typical_quota_bytes {
+            converted.ledger.scale_downloads(typical_quota_bytes as f64 / self.typical_quota_bytes.max(1) as f64);
+            converted.clips.iter_mut().for_each(|clip| clip.millipiece_count = 0);
+            for role in (0..SAMPLE_ROLE_COUNT).map(Role) {
+                let piece_counts = self.count_pieces_per_clip(role, typical_quota_bytes);
+                for (clip, piece_count) in converted.clips.iter_mut().zip(piece_counts) {
+                    clip.millipiece_count += piece_count * (MILLIPIECES_PER_PIECE / SAMPLE_ROLE_COUNT);
+                }
+            }
+        }
+        converted
+    }
 }
 
 /// Returns the allocation of `parameters.scheme` for `clips`.
@@ -86,8 +110,8 @@ pub fn allocate_storage(
     previous: Option<&Allocation>,
 ) -> Allocation {
     let optimum = find_optimum(parameters, clips, |optimizer| optimizer.find_best_allocation());
-    match previous {
-        Some(previous) => Revision::new(parameters, optimum, previous).revise_between_matches(0),
+    match previous.map(|previous| previous.convert_to_quota(parameters.typical_quota_bytes)) {
+        Some(previous) => Revision::new(parameters, optimum, &previous).revise_between_matches(0),
         None => optimum,
     }
 }
@@ -98,6 +122,7 @@ pub fn allocate_storage(
 /// placed piece once, so a new layout has at most [`MAX_TOP_UP_EXPANSION`](crate::MAX_TOP_UP_EXPANSION) times `k`.
 /// The `origin` scheme has no radio, and downloads for at most [`TOP_UP_DURATION_S`](crate::TOP_UP_DURATION_S).
 pub fn allocate_top_up(parameters: &VenueParameters, clips: &[ClipForecast], previous: &Allocation) -> Allocation {
+    let previous = &previous.convert_to_quota(parameters.typical_quota_bytes);
     // A change between coded and whole clips would evict most of a cache, which a top-up cannot refill.
     let optimum = find_optimum(parameters, clips, |optimizer| match previous.clips.len() {
         0 => optimizer.find_best_allocation(),

@@ -84,15 +84,17 @@ impl Allocation {
         order.into_iter().map(build_entry).collect()
     }
 
-    fn count_pieces_per_clip(&self, role: Role, quota_bytes: u64) -> Vec<u32> {
+    pub(crate) fn count_pieces_per_clip(&self, role: Role, quota_bytes: u64) -> Vec<u32> {
         let count_bytes = |piece_count| count_entry_bytes(self.piece_bytes, piece_count);
         let scale_by_quota = |value: u64| {
             let scaled = u128::from(value) * u128::from(quota_bytes) / u128::from(self.typical_quota_bytes.max(1));
             u64::try_from(scaled).unwrap_or(u64::MAX)
         };
         let mut piece_counts = vec![0; self.clips.len()];
-        let catalog_bytes = self.clips.iter().map(|clip| count_bytes(clip.layout.source_piece_count)).sum();
-        let mut free_bytes = quota_bytes.saturating_sub(CACHE_OVERHEAD_BYTES).min(catalog_bytes);
+        let catalog_bytes: u64 = self.clips.iter().map(|clip| count_bytes(clip.layout.source_piece_count)).sum();
+        // The allocated bytes scale with a quota above the typical one, also beyond `catalog_bytes`.
+        let max_bytes = catalog_bytes.max(scale_by_quota(catalog_bytes));
+        let mut free_bytes = quota_bytes.saturating_sub(CACHE_OVERHEAD_BYTES).min(max_bytes);
         free_bytes -= (u128::from(free_bytes) * u128::from(self.unallocated_millionths) / 1_000_000) as u64;
 
         // Whole clips keep their share of a smaller quota, and the most popular ones stay whole.

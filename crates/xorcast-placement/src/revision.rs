@@ -36,6 +36,12 @@ pub(crate) struct DownloadLedger {
     downloaded_amount: u64,
 }
 
+impl DownloadLedger {
+    pub(crate) fn scale_downloads(&mut self, factor: f64) {
+        self.downloaded_amount = (self.downloaded_amount as f64 * factor) as u64;
+    }
+}
+
 struct ClipAmounts {
     is_new: bool,
     current: u64,
@@ -114,8 +120,14 @@ impl<'a> Revision<'a> {
         limit -= self.raise_amounts(limit, |clip| clip.spread.min(clip.optimal) * u64::from(clip.is_new));
         limit -= self.raise_amounts(limit.saturating_sub(spread_reserve), |clip| clip.optimal * u64::from(clip.is_new));
         limit -= self.raise_amounts(limit.saturating_sub(optimal_reserve), |clip| clip.optimal);
-        self.allocation.ledger.downloaded_amount += (initial_limit - limit).saturating_sub(exempt_amount);
-        self.build_allocation()
+        let added_amount = (initial_limit - limit).saturating_sub(exempt_amount);
+        let is_limited = self.amounts.iter().any(|clip| clip.current < clip.optimal);
+        let mut allocation = self.build_allocation();
+        // Both are nonzero if `is_limited`, so that `can_continue_revision` holds exactly once the ledger is reset.
+        allocation.ledger.downloaded_amount =
+            ledger.downloaded_amount.saturating_add(added_amount).max(is_limited.into());
+        allocation.unallocated_millionths = allocation.unallocated_millionths.max(is_limited.into());
+        allocation
     }
 
     pub(crate) fn revise_during_match(mut self) -> Allocation {

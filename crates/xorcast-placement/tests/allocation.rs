@@ -277,3 +277,59 @@ fn cell_can_rebuild_every_low_rendition_after_the_tolerated_sharer_loss() {
         }
     }
 }
+
+/// Returns the share of its pieces of the clips in `new` that a phone with `quota_bytes` evicts to follow a revision.
+fn get_evicted_share(old: &Allocation, new: &Allocation, quota_bytes: u64) -> f64 {
+    let mut new_counts: BTreeMap<_, _> = new.clips.iter().map(|clip| (clip.layout.content, 0)).collect();
+    let new_entries = new.build_assignment(Role(0), quota_bytes);
+    new_counts.extend(new_entries.iter().map(|entry| (entry.layout.content, entry.piece_count)));
+    let (mut stored_count, mut evicted_count) = (0, 0);
+    for entry in old.build_assignment(Role(0), quota_bytes) {
+        if let Some(&new_count) = new_counts.get(&entry.layout.content) {
+            stored_count += entry.piece_count;
+            evicted_count += entry.piece_count.saturating_sub(new_count);
+        }
+    }
+    f64::from(evicted_count) / f64::from(stored_count)
+}
+
+/// journal/bug-raised-typical-quota-evicts-pieces.md
+#[test]
+fn correcting_the_typical_quota_keeps_caches_full_within_the_download_limit() {
+    for scheme in [Scheme::Coded, Scheme::Multicast, Scheme::Origin] {
+        let (parameters, clips, before) = build_reference(scheme);
+        for percent in [200, 500, 101, 50] {
+            let quota_bytes = parameters.typical_quota_bytes * percent / 100;
+            let parameters = VenueParameters { typical_quota_bytes: quota_bytes, ..parameters.clone() };
+            let revised = allocate_storage(&parameters, &clips, Some(&before));
+            for after in [revised, allocate_top_up(&parameters, &clips, &before)] {
+                let used_bytes = count_cache_bytes(after.piece_bytes, &after.build_assignment(Role(0), quota_bytes));
+                assert!(used_bytes >= quota_bytes / 100 * 99, "{scheme} uses {used_bytes} of {quota_bytes} bytes");
+                let download_bytes = count_download_bytes(&before, &after, 0, quota_bytes);
+                assert!(
+                    download_bytes <= quota_bytes / 5,
+                    "{scheme} downloads {download_bytes} of {quota_bytes} bytes"
+                );
+            }
+        }
+    }
+}
+
+/// journal/bug-takedown-evicts-other-clips.md
+#[test]
+fn takedown_evicts_no_other_clip_from_a_phone_with_twice_the_catalog_as_quota() {
+    let (parameters, clips, before) = build_reference(Scheme::Coded);
+    let catalog_bytes = count_cache_bytes(before.piece_bytes, &before.build_assignment(Role(0), u64::MAX));
+    let after = allocate_storage(&parameters, &clips[60..], Some(&before));
+    assert_eq!(get_evicted_share(&before, &after, 2 * catalog_bytes), 0.0);
+}
+
+/// journal/bug-takedown-evicts-other-clips.md
+#[test]
+#[should_panic(expected = "known bug: a takedown evicts other clips")]
+fn takedown_of_whole_clips_evicts_no_other_clip_from_a_phone_with_a_large_quota() {
+    let (parameters, clips, before) = build_reference(Scheme::Multicast);
+    let after = allocate_storage(&parameters, &clips[10..], Some(&before));
+    let evicted_share = get_evicted_share(&before, &after, 4 * parameters.typical_quota_bytes);
+    assert!(evicted_share < 0.02, "known bug: a takedown evicts other clips (evicted_share = {evicted_share})");
+}

@@ -69,10 +69,11 @@ impl VenueState {
         self.allocation.revision
     }
 
-    /// Returns whether the allocation reflects the current catalog, forecast and phase.
+    /// Returns whether the allocation reflects the current catalog, forecast, phase and download limit.
     pub fn is_allocation_current(&self) -> bool {
         let update = &self.allocation.update;
-        update.catalog_revision == self.catalog.revision && !(update.is_top_up && self.phase == Phase::Placement)
+        let is_provisional = update.is_top_up || update.allocation.can_continue_revision();
+        update.catalog_revision == self.catalog.revision && !(is_provisional && self.phase == Phase::Placement)
     }
 
     /// Runs the optimizer at once, for a driver that prepares a state without running a [`crate::Replica`].

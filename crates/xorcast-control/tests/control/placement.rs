@@ -349,3 +349,34 @@ fn retirement_notice_omits_a_version_until_its_requests_end() {
     cluster.advance_ms(2000);
     assert_eq!((cluster.state.count_open_requests(), list_notified_contents(&cluster)), (1, vec![19, 20]));
 }
+
+/// journal/bug-limited-allocation-not-continued.md
+#[test]
+fn limited_allocation_continues_once_after_each_match_until_it_is_optimal() {
+    let parameters = VenueParameters { cell_count: 1, phones_per_cell: 200, ..VenueParameters::reference(50) };
+    let list_amounts = |state: &VenueState| {
+        Vec::from_iter(state.get_allocation().clips.iter().map(|clip| (clip.layout.content, clip.millipiece_count)))
+    };
+    let get_clip_id = |index| format!("clip-{index}");
+    // The takedown leaves storage empty. The popular clips fill every cache, but need more than one download limit.
+    let takedown = Command::TakeDown { clip_ids: (0..40).map(get_clip_id).collect() };
+    let publications = (100..105).map(|index| create_publication(&get_clip_id(index), index, Some(1000.0)));
+    for command in [takedown, Command::Publish(publications.collect())] {
+        let mut state = crate::venue::create_filled_state(&parameters, 100);
+        state.apply(&command);
+        let mut revision_count = 0;
+        while !state.is_allocation_current() {
+            revision_count += 1;
+            assert!(revision_count < 20, "the allocation does not converge");
+            assert_eq!(state.apply(&state.compute_allocation(&parameters)), Response::Done);
+            for phase in [Phase::Live, Phase::Closed, Phase::Placement] {
+                assert!(state.is_allocation_current(), "the allocation is outdated before {phase:?}");
+                state.apply(&Command::SetPhase(phase));
+            }
+        }
+        assert!(revision_count > 1, "the limited allocation was not continued");
+        let expected = list_amounts(&state);
+        state.apply(&state.compute_allocation(&parameters));
+        assert_eq!(list_amounts(&state), expected);
+    }
+}
