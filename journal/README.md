@@ -8,46 +8,54 @@ The testers' scripts that these files mention are not in the repository.
 
 - [Accepted requests are late when all replicas suddenly starve](bug-all-replicas-starved.md)
 - [A change after a restore without origins drops the lost settings that they remember](bug-change-after-restore-drops-lost-settings.md)
-- [One replica's wrong clock can stop both origins](bug-clock-tie-stops-origins.md)
 - [A suspended request whose connection closes can lose its capacity](bug-closed-connection-ends-reservation.md)
 - [A complete WebM or MKV recut from a pipe cannot replace a longer version](bug-complete-piped-webm-refused.md)
 - [A complete MPEG-TS file cannot replace a longer version](bug-complete-transport-stream-refused.md)
+- [The console's completed clips exhausted the disk reserve](bug-console-clips-exhaust-disk-reserve.md)
+- [A changing crowd reduces the redundancy of a cell](bug-crowd-turnover-unbalances-placement.md)
 - [A WebM or MKV file without a duration that is cut between clusters replaces a complete version](bug-cut-matroska-without-duration.md)
 - [The playlist of an MPEG-TS clip from an earlier release is partly an estimate during the download](bug-earlier-transport-stream-estimate.md)
 - [A phone that enrols before any origin has returned loses its layouts](bug-enrolment-before-origin-reverts-layouts.md)
-- [A fill moves the lease without recording a failover](bug-fill-hides-origin-failover.md)
 - [A sharer can start one order after its data directory was deleted](bug-first-order-after-directory-deletion.md)
 - [Nearly full sharers delete requested copies together](bug-full-sharers-delete-requested-copies.md)
 - [A directory from a time of fast clocks can displace a restore at which no origin ran](bug-future-history-without-origins.md)
-- [An idle cell gets no new clip while its phones cannot reach its planner](bug-idle-cell-keeps-unreachable-planner.md)
+- [The gateway serves another clip for a taken-down ID](bug-gateway-stem-serves-other-clip.md)
 - [An idle phone without a radio link can miss catalog changes for a minute](bug-idle-phone-without-radio-misses-catalog.md)
+- [A clip whose only origin is down cannot be replaced by a smaller piped file](bug-lost-clip-not-replaceable.md)
 - [A sharer that evicts over 64 files within one deadline deletes some early](bug-many-evictions-delete-early.md)
 - [Two full fault tests with mass crashes fail on four cores](bug-mass-crash-delays-refusals.md)
-- [Shortly after a partition, a move stops the only replica that phones reach](bug-move-counts-dead-connections.md)
+- [A cell moves back to a replica that a few phones cannot reach](bug-move-back-strands-phones.md)
+- [A move stops the only replica of suspended phones](bug-move-ignores-paused-phones.md)
 - [A move relies on an origin that phones have not tried](bug-move-trusts-untried-origin.md)
 - [A seek in an MPEG-TS clip with open groups of pictures hangs](bug-open-gop-seek-hangs.md)
 - [A phone whose opt-out is still in the network gets orders](bug-order-after-opt-out.md)
 - [An outdated origin that returns during a match stops a radio that has moved since](bug-outdated-origin-stops-moved-radio.md)
+- [Overdue requests of slow phones make every cell refuse](bug-overdue-request-blocks-admission.md)
 - [Eight overloaded workloads serve less than their tests' first floors](bug-overloaded-workload-shares.md)
 - [Phones keep a radio's address that a restore has lost](bug-phones-keep-lost-radio-address.md)
+- [Poster reads make an accepted request late](bug-posters-delay-accepted-request.md)
 - [After an upgrade before the first match, `readiness` counts revoked phones](bug-readiness-counts-phone-revoked-after-upgrade.md)
-- [With `replicas_per_phone`, `readiness` omits phones for about a second](bug-readiness-lags-with-replicas-per-phone.md)
+- [Concurrent `readiness` queries wait in turn for a blocked replica](bug-readiness-queues-behind-blocked-replica.md)
+- [Relays with slow transmitters make requests late](bug-relay-with-slow-radio.md)
+- [Relays that reach no origin make requests late](bug-relay-without-origin.md)
+- [A repeated request issues a second phone token](bug-repeated-phone-token-request.md)
 - [After a restore, clips keep the layouts of a lost catalog](bug-restore-adopts-layouts-of-lost-catalog.md)
+- [A restore during a partly installed rotation forms no cluster](bug-restore-during-rotation.md)
 - [`keys retire` missed a radio that only phones can reach](bug-retirement-misses-unreachable-radio.md)
-- [A report that TCP retransmits after `phase placement` counts in the next match](bug-retransmitted-report-in-next-match.md)
+- [Revoking a superseded token hides its phone from `readiness`](bug-revoked-old-token-hides-phone.md)
 - [After a reboot of all replicas on earlier disk images, the old state is served while the origins are down](bug-rollback-without-origins.md)
-- [`clip segment` makes an old clip count as the newest](bug-segment-raises-publication-index.md)
+- [A rotation renews the tokens of a revoked issuer](bug-rotation-renews-leaked-tokens.md)
 - [A sharer that is suspended for under 5 s can transmit after `peering off`](bug-short-suspension-outlasts-peering.md)
-- [A restarted replica does not retake a lightly loaded cell](bug-single-requests-cause-no-retake.md)
 - [Slow and damaged storage can still be accepted as a cache hit](bug-slow-cache-check-without-readmission.md)
 - [From a round trip of 400 ms between all replicas, requests are refused](bug-slower-replica-links-refuse-requests.md)
 - [Without an outage reserve, requests are late when a small cell loses nearly all of its sharers](bug-small-cell-sharer-loss.md)
 - [Phones that resume reading together get their buffered data above the cap](bug-stalled-readers-exceed-cap.md)
-- [Suspended apps block the move of a replica](bug-suspended-phones-block-move.md)
-- [Phones keep a taken-down clip while fans request other clips](bug-takedown-not-purged-under-load.md)
+- [Takedowns make a phone with a large quota evict other clips](bug-takedown-evicts-other-clips.md)
 - [The planner kept ordering a clip's only holder, whose frames reached nobody](bug-unheard-sender-keeps-orders.md)
 - [A cache that is not verified within 2.8 s counts as intact](bug-unverified-cache-counts-as-intact.md)
 - [The origin sends the pieces of a tail clip that an unfinished cache lacks](bug-warm-up-of-tail-clips.md)
+- [Write errors and a crash renew the upload budget](bug-write-errors-renew-upload-budget.md)
+- [Origin health is stale with one replica down and one wrong clock](bug-wrong-clock-keeps-stale-origin-health.md)
 
 ## Fixed
 
@@ -68,6 +76,7 @@ The testers' scripts that these files mention are not in the repository.
 - [A backward step of the servers' clocks made the open requests late](bug-clock-step-delays-requests.md)
 - [After a restart with a clock that was corrected by hours, running phones were refused](bug-clock-step-outdates-epochs.md)
 - [After the servers' clocks were corrected backwards, every cell booked the whole origin](bug-clock-step-overbooks-origin.md)
+- [One replica's wrong clock can stop both origins](bug-clock-tie-stops-origins.md)
 - [A request that ended at a takeover stayed open](bug-close-ignored-after-takeover.md)
 - [`phase closed` made phones evict pieces while accepted requests were open](bug-closed-match-evicts.md)
 - [`phase closed` between two matches ended a match](bug-closed-phase-ends-match.md)
@@ -91,6 +100,7 @@ The testers' scripts that these files mention are not in the repository.
 - [A truncated WebM or MKV file without a segment size replaced the complete version](bug-cut-webm-replaces.md)
 - [Truncated files of an HLS video replaced a good one](bug-damaged-hls-files.md)
 - [A running phone never downloaded damaged pieces again](bug-damaged-pieces-not-repaired.md)
+- [A filling phone did not replace a damaged poster](bug-damaged-poster-not-stored-again.md)
 - [The dashboard stayed on a replica without a majority](bug-dashboard-on-isolated-replica.md)
 - [A phone's default quota ignored later configurations](bug-default-quota-not-followed.md)
 - [An interrupted `config set` overrode the command that undid it](bug-delayed-config-overrides-undo.md)
@@ -110,6 +120,7 @@ The testers' scripts that these files mention are not in the repository.
 - [A sharer's evicted clips exceeded the storage limit](bug-evicted-clips-exceed-limits.md)
 - [An evicted copy could supply less than admission had counted on](bug-evicted-copy-supplies-less.md)
 - [After a takeover, an excluded sender stalled a new clip's placement](bug-excluded-sender-stalls-placement.md)
+- [A truncated copy passed its check if the origins were unreachable](bug-failed-download-skips-truncation-check.md)
 - [An opt-out whose write had failed was not written again](bug-failed-opt-out-write-not-retried.md)
 - [A failed `clip publish` changed the weights of other clips](bug-failed-publication-changes-weights.md)
 - [A phone whose disk was briefly full lost its renewed token](bug-failed-write-not-repeated.md)
@@ -119,6 +130,7 @@ The testers' scripts that these files mention are not in the repository.
 - [A file that changed during `publish` was committed corrupt](bug-file-changed-after-check.md)
 - [Phones that could not reach the lease holder stored no new clip in a match](bug-fill-does-not-move-lease.md)
 - [An origin refused the fill of a phone that had lost pieces](bug-fill-grant-for-stale-record.md)
+- [A fill moves the lease without recording a failover](bug-fill-hides-origin-failover.md)
 - [A small cell refused requests for arrivals that could not come](bug-forecast-exceeds-phones.md)
 - [The API committed a foreign certificate authority](bug-foreign-authority-committed.md)
 - [A former planner sent a cell's fills to the origin](bug-former-planner-orders-origin-fill.md)
@@ -137,6 +149,7 @@ The testers' scripts that these files mention are not in the repository.
 - [A backup or directory from before a restore erased writes, or made a replica diverge](bug-histories-mix.md)
 - [A served read of `/clips/{id}/index.m3u8` counted two refusals](bug-hls-path-counts-refusals.md)
 - [An HLS video with still pictures could not replace a version](bug-hls-stills-taken-for-truncation.md)
+- [An idle cell got no new clip while its phones could not reach its planner](bug-idle-cell-keeps-unreachable-planner.md)
 - [After an outage of 16 s, idle phones stayed disconnected for up to a minute](bug-idle-phones-stay-disconnected.md)
 - [Idle sockets without a token locked out operators and phones](bug-idle-sockets-block-accept.md)
 - [An added index broke uncompressed audio, and dropped sample groups](bug-index-changes-playback.md)
@@ -155,7 +168,9 @@ The testers' scripts that these files mention are not in the repository.
 - [Sharers with slow reads kept their leases, and made healthy phones' requests late](bug-lease-renewal-overtakes-orders.md)
 - [A directory that a restore under 0.3.0 had abandoned diverged when it returned after the upgrade](bug-legacy-directory-diverges.md)
 - [The playlist parser lost audio and keys, and changed unchanged videos](bug-lenient-playlist-parser.md)
+- [Storage that the download limit left empty stayed empty](bug-limited-allocation-not-continued.md)
 - [A cut link between the origins stalled every change, also outside a match](bug-link-cut-stalls-rollout.md)
+- [The current listed URL answered 404 after `clip segment`](bug-listed-url-404-after-segment.md)
 - [An origin that returned during a match lowered the cap, or stopped a server](bug-live-merge-breaks-deadlines.md)
 - [An origin whose addition a restore has lost is ignored if it returns during a match](bug-live-merge-ignores-added-origin.md)
 - [An outdated origin that returns during a match revives a replaced cap](bug-live-merge-revives-replaced-cap.md)
@@ -173,6 +188,8 @@ The testers' scripts that these files mention are not in the repository.
 - [A publication was confirmed although no origin had its file](bug-manifest-without-file.md)
 - [A merge during a match stops a radio that only phones can reach](bug-merge-stops-radio-behind-firewall.md)
 - [A part with a misspelled `batch_id` was committed at once](bug-misspelled-batch-id.md)
+- [Shortly after a partition, a move stops the only replica that phones reach](bug-move-counts-dead-connections.md)
+- [A move stops the only replica of half of a cell](bug-move-ignores-half-of-a-cell.md)
 - [A move stopped the last origin, which one replica could not reach](bug-move-of-unreached-server.md)
 - [A move stopped the only replica that phones reached](bug-move-stops-only-reachable-replica.md)
 - [A move stopped the only origin that phones reached](bug-move-stops-reached-origin.md)
@@ -232,6 +249,7 @@ The testers' scripts that these files mention are not in the repository.
 - [The probe of the origins asks only the phones of one replica](bug-probe-asks-one-replica.md)
 - [The probe of other phones erases the failover that protects an origin](bug-probe-erases-failover.md)
 - [A shared cache could serve fills without a token](bug-public-fill-responses.md)
+- [A `publish` undid an overlapping `clip segment` or `clip update --low-rendition`](bug-publication-reverts-low-rendition.md)
 - [A publication was confirmed with one copy](bug-publication-with-one-copy.md)
 - [`clip publish --csv` set the weight of another stored clip](bug-publish-csv-weights-other-clip.md)
 - [Placement over the radio took the disk space that is reserved for requests](bug-radio-fill-takes-reserved-space.md)
@@ -239,9 +257,11 @@ The testers' scripts that these files mention are not in the repository.
 - [The radio followed no change after all replicas had moved](bug-radio-ignores-replica-moves.md)
 - [A tolerated radio stall, or one phone, excluded a healthy holder for 20 s](bug-radio-stall-excludes-holder.md)
 - [After a restore, a 1% larger quota lifts the limit on downloads](bug-raised-quota-lifts-download-limit.md)
+- [Raising `typical_quota_bytes` evicted placed pieces](bug-raised-typical-quota-evicts-pieces.md)
 - [`readiness` counted the phones of earlier matches](bug-readiness-counts-departed-phones.md)
 - [`readiness` briefly counted no phone after `phase placement`](bug-readiness-counts-no-phone-after-match.md)
 - [`readiness` reported 89% of requests where the cell served 52%](bug-readiness-ignores-bus-loss.md)
+- [With `replicas_per_phone`, `readiness` omits phones for about a second](bug-readiness-lags-with-replicas-per-phone.md)
 - [A refused `config add-cell` made a later one do nothing](bug-refused-add-cell-stays-pending.md)
 - [After a partition of a planner, an idle cell refuses repeated requests, and they stay open](bug-refused-request-stays-open.md)
 - [A request that its second admission refused counted as open for 30 to 45 s](bug-refused-second-admission-stays-open.md)
@@ -250,6 +270,7 @@ The testers' scripts that these files mention are not in the repository.
 - [A takedown of an unknown clip gave unrelated publications a 503](bug-rejected-write-conflicts.md)
 - [After the removal of their commit counters, abandoned directories displaced a restore](bug-removed-counter-revives-directory.md)
 - [A phone that restarted during a second key rotation used a retired token](bug-renewed-token-ignored.md)
+- [The URL of a completed request served an older, damaged copy](bug-repaired-clip-serves-damaged-copy.md)
 - [`publish` of a directory reverted a replacement that was made during its upload](bug-repeated-check-reverts-replacement.md)
 - [An interrupted `keys rotate --discard-new-keys` could not be repeated](bug-repeated-discarding-rotation.md)
 - [A successor refuses repeated requests that the former planner has booked without sharers](bug-repeated-requests-refused.md)
@@ -258,6 +279,7 @@ The testers' scripts that these files mention are not in the repository.
 - [`status` still named a lost low rendition after its repetition](bug-repeated-update-stays-lost.md)
 - [Replicas on earlier copies of their directories served the old state while the origins were down](bug-replaced-directories-serve.md)
 - [Replacing an MPEG program stream first downloads the whole current version](bug-replacement-waits-for-download.md)
+- [A replay served damaged bytes as a success](bug-replay-serves-damaged-clip.md)
 - [Replays of one clip evicted the pin of another](bug-replays-evict-other-pins.md)
 - [A follower that lost only TCP to the leader kept its cells, which refused for 15 s](bug-replica-without-commits-keeps-cells.md)
 - [Running phones ignored a changed `replicas_per_phone`](bug-replicas-per-phone-not-followed.md)
@@ -287,7 +309,9 @@ The testers' scripts that these files mention are not in the repository.
 - [`keys retire` invalidated the token of running origins](bug-retire-invalidates-origin-token.md)
 - [`keys retire` invalidated the token of an origin that had not reached the replica](bug-retire-misses-silent-origin.md)
 - [A retired key still got acceptances renewed](bug-retired-key-renews.md)
+- [Repeating a lost `keys retire` discarded deferred settings](bug-retirement-discards-deferred-settings.md)
 - [A request failed with an invalid manifest signature during `keys retire`](bug-retirement-overtakes-acceptance.md)
+- [A report that TCP retransmits after `phase placement` counts in the next match](bug-retransmitted-report-in-next-match.md)
 - [Each retry of a slow write added another copy of it to the log](bug-retry-copies-write.md)
 - [A final refusal had a retry time](bug-retry-time-of-final-refusal.md)
 - [After `revision = 0`, a restore of a current backup reverted later settings](bug-revision-reset-reverts-settings.md)
@@ -301,6 +325,7 @@ The testers' scripts that these files mention are not in the repository.
 - [A rollout after a replica's crash loop made requests late](bug-rollout-after-crash-loop-is-late.md)
 - [In `placement`, a rollout without a replacement waited for an idle cluster, and refused nothing](bug-rollout-without-replacement-never-idle.md)
 - [After a restore as root, a directory that was moved back counted as current](bug-root-restore-resets-counter.md)
+- [`keys rotate` reused the keys of a failed attempt of any age](bug-rotation-reuses-abandoned-keys.md)
 - [A held-up rollout called a running server "down"](bug-running-server-called-down.md)
 - [A second suspension was postponed by the first one's duration again](bug-second-postponement.md)
 - [A restore dropped a cell of its backup, after the restore of an earlier one](bug-second-restore-drops-cell.md)
@@ -311,6 +336,7 @@ The testers' scripts that these files mention are not in the repository.
 - [Without a reboot, the upgrade after an undone one still stopped the venue](bug-second-upgrade-stops-venue.md)
 - [A wrong or malformed secrets file put a private key into the log](bug-secret-in-error-message.md)
 - [`check` reported `invalid_seek` for two seeks before an acceptance](bug-seek-before-acceptance.md)
+- [`clip segment` made an old clip count as the newest](bug-segment-raises-publication-index.md)
 - [`clip segment` undid another editor's low rendition](bug-segment-reverts-low-rendition.md)
 - [The merge of single settings reverted confirmed ones, and broke the way back to 0.3.0](bug-setting-merge-reverts-settings.md)
 - [A share was shown as 100.0% although requests had failed](bug-share-rounded-to-all.md)
@@ -320,6 +346,7 @@ The testers' scripts that these files mention are not in the repository.
 - [Suspended requests lost their capacity after 6 s, and took it from others on their return](bug-silent-requests-lose-capacity.md)
 - [Admission attributed a silent phone's requests to the next phone in its slot](bug-silent-requests-share-phone-slots.md)
 - [An error text without a line break replaced an AVI clip](bug-single-line-replaces-unread-video.md)
+- [A restarted replica did not retake a lightly loaded cell](bug-single-requests-cause-no-retake.md)
 - [Cache hits on slow disks took unreserved capacity, so other phones were late](bug-slow-cache-hits-take-unbooked-capacity.md)
 - [A replica sheds originals for 10 s after a CPU shortage](bug-slow-end-of-shedding.md)
 - [The planner granted a slow phone the same pieces again](bug-slow-link-repeated-grants.md)
@@ -348,7 +375,9 @@ The testers' scripts that these files mention are not in the repository.
 - [`status` showed a healthy cluster that could not commit](bug-status-healthy-without-commits.md)
 - [MPEG-TS files with one picture, or with VC-2 video, could not replace a video](bug-still-transport-stream-refused.md)
 - [A fill that a match had stopped did not continue at `phase placement`](bug-stopped-fill-not-resumed.md)
+- [Suspended apps block the move of a replica](bug-suspended-phones-block-move.md)
 - [A brief suspension postponed a request by up to 80 s](bug-suspended-request-postponed.md)
+- [Phones keep a taken-down clip while fans request other clips](bug-takedown-not-purged-under-load.md)
 - [After a takedown or replacement, phones deleted a new clip while its requests were open](bug-takedown-purges-requested-copies.md)
 - [A taken-down ID that ends with an extension names another clip](bug-taken-down-id-with-extension.md)
 - [After a takeover, the requests of killed apps make an idle venue refuse for 30 s](bug-takeover-books-dead-requests.md)
@@ -374,6 +403,7 @@ The testers' scripts that these files mention are not in the repository.
 - [In `placement`, a change that needs an idle cluster refused no request, and timed out](bug-unsafe-change-starves.md)
 - [A clip that an idle bus cannot stream was always refused](bug-unstreamable-clip-always-refused.md)
 - [A crash lost the upload count](bug-upload-count-lost.md)
+- [An upload replaced a clip that was taken down and published again meanwhile](bug-upload-overrides-republication.md)
 - [A used origin reverted the edited settings of an empty cluster](bug-used-origin-reverts-edits.md)
 - [Requests were late on a bus with a configured loss of 80%](bug-very-lossy-bus.md)
 - [Plain viewing evicted the copies on which admission had counted](bug-viewing-evicts-requested-copies.md)

@@ -1,6 +1,8 @@
 # The console's completed clips exhausted the disk reserve
 
-State: fixed
+State: open
+
+The fix below is partial: the console holds each clip for 30 s, even after `DELETE`. That remainder has no test.
 
 An independent model tester (clients) let the fill of `xorcast phone` stop at the reserve of three clips, and sent five console requests, 32 s apart. The last two failed with "the phone cannot store the clip".
 

@@ -1,11 +1,11 @@
-# A changing crowd unbalances the placement
+# A changing crowd reduces the redundancy of a cell
 
 State: open
 
-An independent model tester (operator) replaced 12 of a cell's 40 phones after each match. From the fifth on, 3 or 4 of 20 clips were rebuildable at the tolerated refusals; with the same crowd, all 20.
+An independent model tester (operator) found it on real processes. New phones do not reuse absent phones' roles, so a changing crowd reduces a cell's redundancy over several matches.
 
-**Cause.** Absent phones keep their roles. Pieces are balanced only within a block of consecutive roles, and the attending roles become a sparse sample of several blocks.
+**Cause.** `enrol_phone` gives the lowest role that was never used, and pieces are balanced only within consecutive roles. With 30% turnover, 3 of 20 clips were rebuildable at the tolerated refusals in the fifth match.
 
-**Rejected without a trial.** Reusing the roles of phones that are not expected. When a period begins, no phone is expected, so new phones would duplicate the pieces of those that return later. A fix also needs a new command, because a stored log must assign the same roles.
+**Attempts.** No small, safe design was found. A test was dropped because its control failed too.
 
-**Test.** `full_cell_keeps_its_redundancy_when_new_phones_replace_absent_ones` (control), expected to fail.
+**Test.** None in the repository.

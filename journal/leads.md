@@ -7,7 +7,7 @@ Suspicions of independent model testers and developers that no test has confirme
 | Area | Suspicion |
 | --- | --- |
 | Untrusted phones | Multicast senders are unauthenticated, and three colluding reporters exclude an honest sender. A phone can invent requests for the totals |
-| Keys | The `pending-keys` of a refused rotation are reused at any age. After a rotation whose keys were not installed and a restore without origins, a recovery token got 401 once. Repeating a lost `keys retire` may discard deferred settings |
+| Keys | After a rotation whose keys were not installed and a restore without origins, a recovery token got 401 once |
 | Replicas | With five replicas and a one-way cut, requests were refused once despite a majority. 250 ms of jitter on one replica's link refused half of the requests once |
 | Replicas | Another user's commit counter with a future modification time. Whether the code keeps every documented contract of openraft and redb |
 | Start time | The slowest starts of one real cell were [slower than with 0.3.0](cost-of-fixes.md). One candidate: sharers sync their upload counts, and a test's phones share one disk. An announced prefix blocked for over 1 s in several runs on a busy machine |
@@ -19,10 +19,12 @@ Suspicions of independent model testers and developers that no test has confirme
 | Takeovers | A slow replica no longer blocks phones' reports of a planner, which weakens the guard against repeated takeovers. That was not run at full scale |
 | Suspensions | A suspension can outlast its request's record, and a takedown may then delete the copies that it needs |
 | Placement | Lying senders raised a new clip's cost to 2.8 copies once, token renewals to 3.5, and a radio outage of 9 s to 3.4. It can idle for 20 s between broadcasts. A phone that restarts in `live` evicted pieces for posters |
-| Editor | A `publish` that overlaps `clip segment` or `clip update --low-rendition` reverted that change. A repeated `publish` of a directory revives taken-down clips without a warning. A takedown and republication during an upload does not fail it. The check for truncated copies is skipped if its download fails, and a paused origin delays it by 10 s |
+| Editor | A paused origin delays the check for truncated copies by 10 s, and a saturated cap may fail it. A batch that ends in `PATCH /v1/forecast` may get "missing part". `GET /v1/takedowns` omits those of 0.3.0 |
+| Commands | `--lifetime 10y` is rejected. `token revoke` succeeds for an ID that was never issued. `phase live` directly after the first publications can leave a busy match without an allocation. With one replica, consecutive changes left phones `Unavailable` for over 15 s |
+| Latest fixes | A standby's dead connections may let one request displace a healthy planner. One fill's failover may block changes in `live`. `set_retired_contents` checks no revision. A second concurrent `stop()` may return before the directory is released |
 | Media | An `-ss … -c copy` cut of an MPEG-TS file with open groups of pictures did not play in Chromium. RealMedia and NUT files are not checked, and one short MPEG program stream with a zeroed middle passed. Only ffmpeg's files have been tried, and no playlist in Safari, AVPlayer or ExoPlayer |
 | Restores | Two histories can add different origins at one index. A merge may stop a radio that only phones reach, if it has moved only its port or is behind NAT. The merge after a match may stop servers if only an outdated origin has returned. If radios run at both addresses, a merge supersedes the move. Repeating lost takedowns left the caches shrunk, and after repeating a lost publication, half of the phones reported empty ones |
-| Moves | A replica's move compares phone counts, so it may stop the only replica of up to half of a cell. With three origins, a probe may erase a failover's record. A dead radio could not be moved in `live`. A running `xorcast dashboard` follows no move or key rotation |
+| Moves | With three origins, a probe may erase a failover's record. A dead radio could not be moved in `live`. A running `xorcast dashboard` follows no move or key rotation |
 | Partitions | With `replicas_per_phone = 2`, a takeover 9 s after a long partition made 30 requests late once. A partial partition at a round trip of 400 ms made one late in two runs. All were on busy cores. A follower that loses only TCP keeps `/readyz` at 200. On a multicast medium of 1 Mbit/s, one frame left 0.27 s after an opt-out |
 | Readiness | It uses the expected supply, so it may misjudge a clip within a few percent of the limit, which admission then refuses without an origin |
 | Admission | A mover with eight requests finished after up to 19.9 s. Movers may lack a reserve for a clip that is popular in one cell only; a wider reserve was dropped because seed 4391 then served 33% instead of 37%. Four slow phones of 36 once seemed to halve the admissions. Two seeds serve 17 and 22% fewer requests, probably because of the reserves for whole phones. `merge_demands` keeps reused phone slots, so it may combine different phones. Relays may evict pieces that delayed orders need |
