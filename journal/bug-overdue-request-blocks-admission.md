@@ -2,10 +2,12 @@
 
 State: open
 
-An independent model tester (core) found it on real processes. A few nearly due or overdue requests of phones with slow or cut origin links can make every cell refuse requests as `Overloaded`, beside idle origins.
+An independent model tester (core) limited two phones to 20 kbit/s from the origins, on real processes, with 600 kB clips and a cap of 4 Mbit/s. Once their requests were due,
+another cell refused 20 of 20 requests as `Overloaded`, with 5 to 19% of the cap in use. Without the limit, it refused none.
 
-**Cause.** `get_origin_time_s` books such a request's whole remainder in every 2 s.
+**Cause.** `get_origin_time_s` is at least 2 s, so a nearly due or overdue request books its whole remainder per 2 s, whatever its link carries.
 
-**Attempts.** A draft that serves overdue requests last was never compiled, and also demoted hash fetches. A change of admission alone lets recovered links make new requests late.
+**Attempts.** The origin serves rescues in deadline order, so with only a smaller booking, links that recover could take the cap and make new requests late.
+A draft served overdue rescues last, and booked them over a whole deadline. It also demoted hash fetches, and was never compiled or measured.
 
-**Test.** None in the repository.
+**Test.** `overdue_requests_without_a_link_leave_the_origin_to_new_ones` (xorcast-planner) is expected to fail.

@@ -114,3 +114,27 @@ fn admission_counts_only_the_whole_pieces_that_the_cap_carries_in_a_second() {
         assert!(expected_counts.contains(&(4 * accepted_count)), "{accepted_count} requests at {piece_rate} pieces/s");
     }
 }
+
+/// journal/bug-overdue-request-blocks-admission.md
+#[test]
+#[should_panic(expected = "known bug: overdue requests block admission")]
+fn overdue_requests_without_a_link_leave_the_origin_to_new_ones() {
+    let piece_mbit = create_reference_parameters().geometry.piece_bytes() as f64 / to_bytes_per_second(1.0);
+    let mut cell = create_cell(50.0 * piece_mbit, 100);
+    cell.planner.set_peering(false);
+    (0..3).for_each(|phone| assert!(cell.request_clip(PhoneId(phone), ContentId(0))));
+    // The origin has capacity for the third request.
+    cell.planner.close_request(cell.open.pop().unwrap().spec.id);
+    let end = cell.now + 2 * cell.parameters.get_deadline();
+    while cell.now < end {
+        cell.now += STEP;
+        for spec in cell.open.iter().map(|download| &download.spec) {
+            let deficits = spec.segments.iter().map(|segment| segment.source_piece_count);
+            let segments = deficits.map(|deficit| SegmentProgress { deficit, open_fetch_piece_count: 0 }).collect();
+            let message = PhoneMessage::Progress(Progress { serial: spec.id.serial, segments, ..Default::default() });
+            cell.planner.handle_message(cell.now, spec.id.phone, &message, &mut Vec::new());
+        }
+        cell.planner.handle_timeout(cell.now, &mut Vec::new());
+    }
+    assert!(cell.request_clip(PhoneId(2), ContentId(0)), "known bug: overdue requests block admission");
+}
