@@ -2,10 +2,12 @@
 
 State: open
 
-An independent model tester (operator) found it on real processes. New phones do not reuse absent phones' roles, so a changing crowd reduces a cell's redundancy over several matches.
+An independent model tester (operator) replaced 12 of a cell's 40 phones after each match, on real processes. From the fifth match on, 3 or 4 of 20 clips were rebuildable at the tolerated refusals; with the same crowd, all 20.
+The cell stored about 5.3 copies of the catalog. Refusals and the origin's load were not measured.
 
-**Cause.** `enrol_phone` gives the lowest role that was never used, and pieces are balanced only within consecutive roles. With 30% turnover, 3 of 20 clips were rebuildable at the tolerated refusals in the fifth match.
+**Cause.** Absent phones keep their roles, and `enrol_phone` gives the lowest role that no phone has. Pieces are balanced only within a block of consecutive roles, and the attending roles become a sparse sample of several blocks.
 
-**Attempts.** No small, safe design was found. A test was dropped because its control failed too.
+**Rejected without a trial.** Reusing the roles of phones that are not expected. When a period begins, no phone is expected, so new phones would duplicate the pieces of those that return later. A fix also needs a new command, because a stored log must assign the same roles.
 
-**Test.** None in the repository.
+**Test.** `full_cell_keeps_its_redundancy_when_new_phones_replace_absent_ones` (xorcast-control) is expected to fail. With 5.5 copies, its worst of eight matches has a quarter of the clips or fewer, and its control has all 20.
+With 6.8 copies, the worst has 19. An earlier version had a bus at scale 50, for which the allocation is unequal and the control fails too.

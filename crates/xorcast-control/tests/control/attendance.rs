@@ -6,7 +6,7 @@ use std::time::Duration;
 use xorcast_control::{AnonymousReport, Command, Phase, VenueState};
 use xorcast_proto::*;
 
-use crate::venue::create_filled_state;
+use crate::venue::{create_filled_state, create_full_report, create_publication};
 
 const GROUP_ID: u64 = 1000;
 const MATCH_END: Timestamp = Timestamp(1_000_000_000);
@@ -62,4 +62,65 @@ fn phones_of_an_earlier_match_count_only_when_they_return_and_keep_their_records
         state.apply(&Command::RevokeToken { token_id, kept_token_ids: Vec::new(), keeps_phone_tokens: false });
         assert_eq!(get_counts(&state).0, expected_count);
     }
+}
+
+/// Returns the least count, over 8 matches with 40 phones, of the 20 clips that are rebuildable at the tolerated refusals.
+/// After each match, `replaced_count` new phones replace as many others.
+fn count_rebuildable_clips_with_turnover(replaced_count: usize) -> usize {
+    let (ticket_cell, quota_bytes) = (CellId(0), 8_300_000);
+    let parameters = VenueParameters {
+        cell_count: 1,
+        phones_per_cell: 40,
+        typical_quota_bytes: quota_bytes,
+        geometry: VenueParameters::reference(50).geometry,
+        // With the unscaled rates, which `init` writes, the allocation gives all clips equal shares of the storage.
+        ..VenueParameters::reference(1)
+    };
+    let mut state = VenueState::default();
+    let publications = (0..20).map(|index| create_publication(&format!("clip-{index}"), index, Some(1.0)));
+    state.apply(&Command::Publish(publications.collect()));
+    state.apply(&state.compute_allocation(&parameters));
+    let fill_phone = |state: &mut VenueState, phone| {
+        state.apply(&Command::Enrol { phone, ticket_cell, quota_bytes, options: Default::default() });
+        state.apply(&create_full_report(state, phone));
+    };
+    (0..40).for_each(|id| fill_phone(&mut state, PhoneId(id)));
+    let mut phone_ids = Vec::from_iter(0..40_u64);
+    let run_match = |match_number: u64| {
+        let now = MATCH_END + Duration::from_hours(100 * match_number);
+        let reports = vec![AnonymousReport {
+            report_tag: match_number as _,
+            viewer_tag: match_number as _,
+            clip_id: Some("clip-1".into()),
+            cell: ticket_cell,
+            stage: RequestStage::Accepted(Rendition::Original),
+            requested_at: now,
+        }];
+        state.apply(&Command::SetPhase(Phase::Live));
+        state.apply(&Command::RecordRequests { replica: ReplicaIndex(0), now, reports });
+        state.apply(&Command::SetPhase(Phase::Placement));
+        phone_ids.sort_by_key(|id| xorcast_coding::hash_bytes(&(id * 100 + match_number).to_le_bytes()));
+        for (index, id) in phone_ids.iter_mut().enumerate().rev() {
+            if index < replaced_count {
+                *id = 100 * match_number + index as u64;
+                fill_phone(&mut state, PhoneId(*id));
+            }
+            connect_phones(&mut state, 100 * match_number + 50, *id..*id + 1);
+        }
+        assert_eq!(state.get_placement_progress().complete_phone_count, 40);
+        state.get_readiness(&parameters).cells[0].at_tolerated_refusals.rebuildable_clip_count
+    };
+    (1..=8).map(run_match).min().unwrap()
+}
+
+/// journal/bug-crowd-turnover-unbalances-placement.md
+#[test]
+#[should_panic(expected = "known bug: turnover unbalances the placement")]
+fn full_cell_keeps_its_redundancy_when_new_phones_replace_absent_ones() {
+    assert_eq!(count_rebuildable_clips_with_turnover(0), 20);
+    let clip_count = count_rebuildable_clips_with_turnover(12);
+    assert!(
+        clip_count >= 18,
+        "known bug: turnover unbalances the placement ({clip_count} of 20 clips are rebuildable)"
+    );
 }
