@@ -79,7 +79,7 @@ pub enum PhoneMessage {
     /// To a replica that used an epoch lower than `epoch`.
     Superseded { cell: CellId, epoch: Epoch },
     /// To any one replica, repeated at another until `RequestsRecorded` answers. It holds the oldest unrecorded
-    /// reports, and `sequence` is the number of the last one.
+    /// reports, and `sequence` is the number of the last one. No two runs of the app use the same numbers.
     /// `min_sent_at` is the phone's lower bound on the replicas' time at this transmission, or 0.
     ReportRequests { sequence: u64, reports: Vec<RequestReport>, min_sent_at: Timestamp },
     /// Placement over the radio.

@@ -68,8 +68,9 @@ pub(super) struct RequestReporter {
     requests: Vec<OpenRequest>,
     /// Each with the time of its request.
     unrecorded: VecDeque<(Timestamp, RequestReport)>,
-    /// Counts the reports that have left `unrecorded`.
-    recorded_count: u64,
+    /// The sequence of the last report that has left `unrecorded`. Sequences start at the first request's serial,
+    /// because an acknowledgement for the app's previous run can arrive in this one.
+    recorded_sequence: Option<u64>,
     send_at: Option<Timestamp>,
     unanswered_count: usize,
     /// A replica's time in its latest message, and the phone's time at which it was read.
@@ -86,6 +87,7 @@ impl RequestReporter {
         cell: CellId,
         limit: Duration,
     ) {
+        self.recorded_sequence.get_or_insert(serial.0.saturating_sub(1));
         self.requests.push(OpenRequest {
             serial,
             clip_id: if clip_id.len() <= MAX_CLIP_ID_BYTES { clip_id.to_owned() } else { String::new() },
@@ -160,8 +162,10 @@ impl RequestReporter {
     }
 
     pub fn handle_recorded(&mut self, now: Timestamp, sequence: u64) {
-        let Some(count) = sequence.checked_sub(self.recorded_count).filter(|&count| count > 0) else { return };
-        self.recorded_count += self.unrecorded.drain(..self.unrecorded.len().min(count as usize)).len() as u64;
+        let count = self.recorded_sequence.and_then(|recorded_sequence| sequence.checked_sub(recorded_sequence));
+        let Some(count) = count.filter(|count| (1..=self.unrecorded.len() as u64).contains(count)) else { return };
+        self.unrecorded.drain(..count as usize);
+        self.recorded_sequence = Some(sequence);
         (self.send_at, self.unanswered_count) = ((!self.unrecorded.is_empty()).then_some(now), 0);
         self.clock_tolerance = Duration::ZERO;
     }
@@ -190,7 +194,7 @@ impl RequestReporter {
             ..report.clone()
         };
         let reports: Vec<_> = self.unrecorded.iter().take(MAX_REQUEST_REPORTS).map(add_age).collect();
-        let sequence = self.recorded_count + reports.len() as u64;
+        let sequence = self.recorded_sequence? + reports.len() as u64;
         let replica_time = self.replica_time.map(|reference| extrapolate_time(now, reference));
         let min_sent_at = replica_time.unwrap_or_default() + self.clock_tolerance;
         Some((PhoneMessage::ReportRequests { sequence, reports, min_sent_at }, self.unanswered_count - 1))

@@ -36,6 +36,28 @@ fn local_refusal_is_repeated_at_other_replicas_until_it_is_recorded() {
     assert_eq!(take_reports(&mut fixture), []);
 }
 
+/// The second pair of serials is that of a clock that was set back between the runs.
+#[test]
+fn acknowledgement_for_the_previous_run_of_the_app_discards_no_report() {
+    for serials in [[1_000_000, 2_000_000], [2_000_000, 1_000_000]] {
+        let clip = Clip::new(1, 4);
+        let [mut previous_run, mut current_run] = serials.map(|serial| {
+            let mut fixture = Fixture::new();
+            fixture.start_download(serial, &clip);
+            fixture
+        });
+        let (replica, sequence, _) = take_reports(&mut previous_run).pop().unwrap();
+        take_reports(&mut current_run);
+        current_run.send_message(replica, CoordinatorMessage::RequestsRecorded { sequence });
+        current_run.cancel_request(serials[1]);
+        current_run.advance_time(Duration::from_secs(2));
+        let expected_stages = [RequestStage::Accepted(Rendition::Original), RequestStage::Cancelled];
+        assert_eq!(record_reports(&mut current_run), expected_stages, "serials {serials:?}");
+        current_run.advance_time(DEADLINE);
+        assert_eq!(take_reports(&mut current_run), []);
+    }
+}
+
 #[test]
 fn open_request_is_late_at_its_original_deadline_although_it_was_rescheduled() {
     let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 4));
