@@ -71,8 +71,8 @@ pub async fn issue_token(
     let ticket_cell = seat.map(find_cell).transpose()?;
     let mut claims = Claims::new(claimed_scope, Duration::from_secs(lifetime_s));
     claims.group_id = (scope == TokenScope::Phone).then(|| get_phone_group_id(caller.id));
-    // A retry must not leave a second listed token that nobody holds.
-    if let Some(write_id) = committer.conditions.write_id.filter(|_| scope != TokenScope::Phone) {
+    // All attempts of a request share one ID, so that it is listed once, and one revocation covers them all.
+    if let Some(write_id) = committer.conditions.write_id {
         claims.id = (u128::from_le_bytes(write_id) >> (u128::BITS - f64::MANTISSA_DIGITS)) as u64;
     }
     let (token_id, expires_at_unix_s) = (claims.id, to_unix_seconds(claims.expires_at));

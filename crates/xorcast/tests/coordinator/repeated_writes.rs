@@ -4,13 +4,13 @@ use std::process::Output;
 
 use anyhow::Result;
 use tokio::process::Command;
-use xorcast_api::{ApiClient, Forecast, Phase, TokenRequest, TokenScope};
+use xorcast_api::{ApiClient, Forecast, IDEMPOTENCY_KEY_HEADER, IssuedToken, Phase, TokenRequest, TokenScope};
 use xorcast_harness::LocalCluster;
-use xorcast_net::{ClusterConfig, Scope, ServerRole, build_https_client};
-use xorcast_proto::CellId;
+use xorcast_net::{ClusterConfig, ConnectError, Rejection, Scope, ServerRole, Token, TokenError, build_https_client};
+use xorcast_proto::{CellId, PhoneId};
 
 use crate::intercepting_proxy::InterceptingProxy;
-use crate::scripted_phone::create_stored_publication;
+use crate::scripted_phone::{ScriptedPhone, create_stored_publication};
 use crate::{CLIP_COUNT, EXECUTABLE, TIMEOUT, start_cluster};
 
 /// Lets the first attempt of `write` take effect, runs `later_write`, and only then makes the client retry.
@@ -76,6 +76,48 @@ async fn retry_after_a_lost_response_does_not_undo_a_later_write() -> Result<()>
     assert_eq!(lose_first_response(proxy, api.set_config(first), other.set_config(later.clone())).await??, 1);
     assert_eq!(other.get_config().await?, later);
     Ok(())
+}
+
+/// Requests a phone token for each idempotency key and phone ID of `requests`, with one issuer.
+async fn issue_phone_tokens(cluster: &LocalCluster, requests: &[(&str, u64)]) -> Result<Vec<Token>> {
+    let (config, issuer_token) = (&cluster.setup.config, cluster.setup.issue_token(Scope::PhoneIssuer));
+    let (client, mut tokens) = (build_https_client(config, ServerRole::Coordinator, Some(&issuer_token))?, Vec::new());
+    for &(key, phone_id) in requests {
+        let body =
+            TokenRequest { scope: TokenScope::Phone, lifetime_s: 600, phone_id: Some(PhoneId(phone_id)), seat: None };
+        let request = client.post(config.coordinators[0].api_address.format_url("/v1/tokens")).json(&body);
+        let response = request.header(IDEMPOTENCY_KEY_HEADER, key).send().await?.error_for_status()?;
+        tokens.push(response.json::<IssuedToken>().await?.token.as_str().into());
+    }
+    Ok(tokens)
+}
+
+/// journal/bug-repeated-phone-token-request.md
+#[tokio::test]
+async fn revocation_covers_every_attempt_of_a_phone_token_request_and_no_other_request() -> Result<()> {
+    let cluster = start_cluster(1).await?;
+    let tokens = issue_phone_tokens(&cluster, &[("a", 1), ("a", 1), ("b", 1), ("a", 2)]).await?;
+    cluster.operator.api.revoke_token(tokens[1].read_unverified_claims()?.id).await?;
+    let mut is_revoked = Vec::new();
+    for token in tokens {
+        let error = ScriptedPhone::connect_with_token(&cluster.setup, 0, token).await.err();
+        is_revoked.push(match error.map(anyhow::Error::downcast).transpose()? {
+            None => false,
+            Some(ConnectError::Rejected(Rejection::Token(TokenError::Revoked))) => true,
+            Some(error) => return Err(error.into()),
+        });
+    }
+    assert_eq!(is_revoked, [true, true, false, false]);
+    Ok(())
+}
+
+/// journal/bug-repeated-token-request-extends-expiry.md
+#[tokio::test]
+#[should_panic(expected = "known bug: a repeated token request gets a later expiry")]
+async fn repeated_token_request_gets_the_first_expiry() {
+    let tokens = issue_phone_tokens(&start_cluster(1).await.unwrap(), &[("a", 1); 2]).await.unwrap();
+    let [first, second] = [0, 1].map(|index| tokens[index].read_unverified_claims().unwrap().expires_at);
+    assert_eq!(first, second, "known bug: a repeated token request gets a later expiry");
 }
 
 /// Runs `xorcast clip` with a file of `content`, and `concurrent_write` between its upload and its commit.
