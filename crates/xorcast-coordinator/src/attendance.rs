@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use xorcast_control::{Command, TokenIds};
+use xorcast_control::Command;
 use xorcast_net::{Claims, Scope, ServerRole, Token, build_https_client, get_timestamp};
-use xorcast_proto::{PhoneId, ReplicaIndex};
+use xorcast_proto::ReplicaIndex;
 
 use crate::context::Context;
 
@@ -25,18 +25,13 @@ pub async fn record_attendance(context: Arc<Context>) {
     }
 }
 
-/// A phone from before format version 4 has no recorded token. Returns the command that records its revoked one.
-pub fn build_revocation_record(context: &Context, phone: PhoneId, token_ids: TokenIds) -> Option<Command> {
-    let is_unknown = context.venue.read_state().has_unknown_token(phone);
-    is_unknown.then(|| Command::RecordAttendance { now: get_timestamp(), phones: vec![(phone, token_ids)] })
-}
-
-/// Submits the [`build_revocation_record`] of a phone that tries to connect with the revoked `claims`.
+/// A phone from before format version 4 has no recorded token, so only its attempt to connect shows its revocation.
 pub fn record_revoked_phone(context: &Context, claims: Claims) {
     if let Ok(phone) = claims.require_phone()
-        && let Some(command) = build_revocation_record(context, phone, (claims.id, claims.group_id))
+        && context.venue.read_state().has_unknown_token(phone)
     {
-        context.proposer.submit_command(&command, drop);
+        let phones = vec![(phone, (claims.id, claims.group_id))];
+        context.proposer.submit_command(&Command::RecordAttendance { now: get_timestamp(), phones }, drop);
     }
 }
 

@@ -204,12 +204,6 @@ impl ApiClient {
         Ok(self.send_with_failover(Method::DELETE, &path, |request| request).await?.json().await?)
     }
 
-    /// Like [`Self::revoke_token`], for a token of `phone`. `readiness` then omits the phone even if its token is unrecorded.
-    pub async fn revoke_phone_token(&self, token_id: u64, phone: PhoneId) -> Result<Revocation, ApiError> {
-        let path = format!("/v1/tokens/{token_id}?phone_id={}", phone.0);
-        Ok(self.send_with_failover(Method::DELETE, &path, |request| request).await?.json().await?)
-    }
-
     /// Like [`Self::revoke_token`], but the phone tokens that those tokens have issued stay valid.
     pub async fn revoke_staff_tokens(&self, token_id: u64) -> Result<Revocation, ApiError> {
         let path = format!("/v1/tokens/{token_id}?keep_phone_tokens=true");

@@ -12,14 +12,13 @@ use xorcast_api::{
 use xorcast_control::{Command, Response};
 use xorcast_csv::normalize_id;
 use xorcast_net::{Claims, Scope, Token, get_timestamp};
-use xorcast_proto::{PhoneId, Timestamp};
+use xorcast_proto::Timestamp;
 
 use super::committer::Committer;
 use super::error::HttpError;
 use super::handler::{ContextState, JsonResult, fetch_survey, wait_for_commit};
 use super::origins::{create_unobserved_error, list_unobserved_origins};
 use super::restoration::wait_for_origin_memory;
-use crate::attendance::build_revocation_record;
 use crate::context::Context;
 use crate::origin_tokens::TOKEN_REMEDY;
 
@@ -28,8 +27,6 @@ use crate::origin_tokens::TOKEN_REMEDY;
 pub struct RevocationQuery {
     #[serde(default)]
     keep_phone_tokens: bool,
-    /// The phone of the revoked token, if the caller knows it.
-    phone_id: Option<PhoneId>,
 }
 
 fn to_unix_seconds(time: Timestamp) -> u64 {
@@ -107,7 +104,7 @@ pub async fn revoke_token(
     Extension(caller): Extension<Claims>,
     committer: Committer,
     Path(token_id): Path<u64>,
-    Query(RevocationQuery { keep_phone_tokens, phone_id }): Query<RevocationQuery>,
+    Query(RevocationQuery { keep_phone_tokens }): Query<RevocationQuery>,
 ) -> JsonResult<Revocation> {
     // An origin without a valid token cannot serve the requests that have been accepted.
     let survey = fetch_survey(&context.get_latest_config()).await?;
@@ -123,9 +120,6 @@ pub async fn revoke_token(
     if let Some((index, _)) = origin_tokens.iter().find(|&&(_, origin_token_id)| origin_token_id == token_id) {
         let reason = format!("cannot revoke token {token_id} while origin {index} uses it; put {TOKEN_REMEDY}");
         return Err(HttpError::new(StatusCode::CONFLICT, reason));
-    }
-    if let Some(command) = phone_id.and_then(|phone| build_revocation_record(&context, phone, (token_id, None))) {
-        wait_for_commit(context.proposer.commit_command(&command)).await?;
     }
     record_caller(&context, token_id, caller.id).await?;
     let kept_token_ids = origin_tokens.iter().map(|&(_, origin_token_id)| origin_token_id).chain([caller.id]).collect();

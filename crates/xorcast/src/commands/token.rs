@@ -92,23 +92,20 @@ pub fn run(Arguments { api, action }: Arguments) -> anyhow::Result<()> {
             api.print_result(&serde_json::json!({ "token": token }), |_| token.as_str().to_owned())
         }
         Action::Revoke { token_id, file, keep_phone_tokens } => {
-            let (token_id, phone) = match file {
+            let token_id = match file {
                 Some(path) => {
-                    let claims =
-                        Token::load(&path)?.read_unverified_claims().with_context(|| path.display().to_string())?;
-                    (claims.id, claims.require_phone().ok())
+                    Token::load(&path)?.read_unverified_claims().with_context(|| path.display().to_string())?.id
                 }
-                None => (token_id.expect("clap requires token_id without --file"), None),
+                None => token_id.expect("clap requires token_id without --file"),
             };
             let own_id = api.load_credentials()?.1.read_unverified_claims()?.id;
             anyhow::ensure!(
                 token_id != own_id,
                 "token {token_id} authenticates this command; revoke it with another operator token"
             );
-            let Revocation { revoked_tokens, kept_tokens } = api.call_api(async |client| match phone {
-                Some(phone) => client.revoke_phone_token(token_id, phone).await,
-                None if keep_phone_tokens => client.revoke_staff_tokens(token_id).await,
-                None => client.revoke_token(token_id).await,
+            let Revocation { revoked_tokens, kept_tokens } = api.call_api(async |client| match keep_phone_tokens {
+                true => client.revoke_staff_tokens(token_id).await,
+                false => client.revoke_token(token_id).await,
             })?;
             let result = serde_json::json!({ "token_id": token_id, "revoked_tokens": revoked_tokens, "kept_tokens": kept_tokens });
             let sections = [

@@ -125,27 +125,33 @@ async fn cluster_of_0_3_0_restarts_without_downloading_a_piece() {
     check_restart_with_details("0.3.0").await;
 }
 
-/// Revokes one of two phones that have not reconnected to a cluster without a recorded match, and then runs
-/// `later_script`. Returns the number of phones that `readiness` counts.
-async fn count_phones_after_revocation(is_revoked_by_id: bool, later_script: &str) -> Value {
+/// Starts a cluster without a recorded match, whose two phones have not reconnected, and runs the script that
+/// `format_script` returns for the token ID of phone 1. Returns the number of phones that `readiness` then counts.
+async fn count_phones_after_script(format_script: impl FnOnce(u64) -> String) -> Value {
     let _permit = crate::acquire_cluster_permit().await;
     let directory = extract_archive("0.1.0");
     assign_free_ports(directory.path());
-    let script = r#"
+    let first_script = r#"
         for index in 0 1 2; do xorcast coordinator --index $index & done
         xorcast origin &
         xorcast token recover > secrets/operator.token
         until xorcast readiness | grep ' of 2 phones'; do sleep 0.2; done
     "#;
     let token = xorcast_net::Token::load(&directory.path().join("phone-1.token")).unwrap();
-    let revocation = match is_revoked_by_id {
-        true => format!("xorcast token revoke {}", token.read_unverified_claims().unwrap().id),
-        false => "xorcast token revoke --file phone-1.token".to_owned(),
-    };
+    let script = format_script(token.read_unverified_claims().unwrap().id);
     let last_script = "xorcast readiness --json > readiness.json; kill $(jobs -pr); wait";
-    run_script(directory.path(), &[script, &revocation, later_script, last_script].join("\n"));
+    run_script(directory.path(), &[first_script, &script, last_script].join("\n"));
     let report: Value = serde_json::from_slice(&fs::read(directory.path().join("readiness.json")).unwrap()).unwrap();
     report["placement"]["enrolled_phone_count"].clone()
+}
+
+/// Like [`count_phones_after_script`], with the revocation of phone 1 before `later_script`.
+async fn count_phones_after_revocation(is_revoked_by_id: bool, later_script: &str) -> Value {
+    count_phones_after_script(|token_id| match is_revoked_by_id {
+        true => format!("xorcast token revoke {token_id}\n{later_script}"),
+        false => format!("xorcast token revoke --file phone-1.token\n{later_script}"),
+    })
+    .await
 }
 
 #[tokio::test]
@@ -159,8 +165,9 @@ async fn readiness_omits_a_revoked_phone_that_tries_to_reconnect() {
 
 /// journal/bug-readiness-counts-phone-revoked-after-upgrade.md
 #[tokio::test]
+#[should_panic(expected = "known bug: readiness counts a revoked phone")]
 async fn readiness_omits_a_revoked_phone_that_stays_offline() {
-    assert_eq!(count_phones_after_revocation(false, "").await, 1, "readiness counts a revoked phone");
+    assert_eq!(count_phones_after_revocation(false, "").await, 1, "known bug: readiness counts a revoked phone");
 }
 
 /// journal/bug-readiness-counts-phone-revoked-after-upgrade.md
@@ -169,6 +176,16 @@ async fn readiness_omits_a_revoked_phone_that_stays_offline() {
 async fn readiness_omits_an_offline_phone_that_was_revoked_by_id() {
     let phone_count = count_phones_after_revocation(true, "").await;
     assert_eq!(phone_count, 1, "known bug: readiness counts a phone that was revoked by ID");
+}
+
+/// journal/bug-revoked-old-token-hides-phone.md
+#[tokio::test]
+async fn readiness_counts_an_offline_phone_after_the_revocation_of_its_unused_token() {
+    let script = r#"
+        xorcast token issue phone --phone-id 2 > unused.token
+        xorcast token revoke --file unused.token
+    "#;
+    assert_eq!(count_phones_after_script(|_| script.to_owned()).await, 2);
 }
 
 #[tokio::test]
