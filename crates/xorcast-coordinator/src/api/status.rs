@@ -87,8 +87,16 @@ pub async fn get_placement_progress(State(context): ContextState) -> JsonResult<
 pub async fn get_cell_readiness(State(context): ContextState) -> JsonResult<xorcast_api::Readiness> {
     // The query takes seconds of CPU time in a large venue, so only one runs at a time.
     static QUERY_LOCK: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
-    let guard = QUERY_LOCK.lock().await;
-    wait_for_attendance(&context).await;
+    let guard = loop {
+        let period = context.venue.read_state().get_attendance_period();
+        // This can wait for a blocked replica, so it must not hold the lock.
+        wait_for_attendance(&context).await;
+        let guard = QUERY_LOCK.lock().await;
+        // A period that has begun during the wait for the lock has no recorded phone yet.
+        if context.venue.read_state().get_attendance_period() == period {
+            break guard;
+        }
+    };
     query_state(context, move |context, state| {
         let _guard = guard;
         state.get_readiness(&context.config.venue)

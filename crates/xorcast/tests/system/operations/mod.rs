@@ -2,6 +2,8 @@
 
 mod access;
 mod attendance;
+#[cfg(target_os = "linux")]
+mod blocked_replica;
 mod config_merges;
 mod histories;
 mod lost_operations;
