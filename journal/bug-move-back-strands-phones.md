@@ -1,11 +1,22 @@
-# A cell moves back to a replica that a few phones cannot reach
+# A cell moved back to a replica that a few phones could not reach
 
 State: open
 
-An independent model tester (core) found it on real processes. A cell can move back to a replica that one or two phones cannot reach. They then get `Unavailable` for up to 30 s at a time.
+An independent model tester (core) cut two of 30 phones off from replica 0 only. The first request of one caused a takeover. Then 8 of its 12 requests were refused as `Unavailable`.
 
-**Cause.** Moving back needs only 90% of the phones, and `MINORITY_CLAIM_INTERVAL` then ignores the others.
+**Cause.** A move back needed only 90% of the phones, so it reverted the takeover without the phones that had caused it. The standby then ignored the reports of fewer than three phones for another 30 s.
 
-**Attempts.** Waiting until every phone has reached the replica completed 12 of 12 requests in one run. It is not merged: it failed [a stored workload](bug-relay-without-origin.md) together with another change, and was not tested alone. One suspended phone could keep a cell on its standby.
+**Partial fix.**
 
-**Test.** None in the repository.
+- A replica that loses a cell while it is preferred takes it back only after as many phones as the planner has have sent it a `Status` since. They need not answer the same probe.
+- A move back to the default planner no longer restarts the 30 s, so one phone can revert a move to a restarted replica.
+
+On real processes, all 12 requests of the tester's script then completed, each within 1.9 s.
+
+**Cost.** After such a takeover, one phone that stays suspended, or that lies, keeps its cell on the standby while it is connected there. The replicas' load is then less even. A phone that reaches only the preferred replica can then wait for the end of the 30 s. A failure or shutdown of the standby still moves the cell.
+
+**Tests** in xorcast-control, which failed without the fix: `cell_moves_back_only_when_its_reporter_reaches_the_preferred_replica` and `request_of_one_phone_reverts_a_move_back_to_a_restarted_replica`.
+
+**Still open.** A replica that restarts forgets the takeover, and needs only 90% again. If that happens within 30 s of the takeover, the one or two phones are refused for the rest of those 30 s, which limit the takeovers that a lying phone causes.
+Requiring every phone after each restart would let suspended phones keep all cells off a restarted replica, and was not tried.
+`reporter_keeps_a_planner_when_the_preferred_replica_restarts_after_the_takeover` shows it, and is marked as expected to fail.

@@ -84,6 +84,7 @@ struct Probe {
 
 pub(super) struct Ownership {
     replica: ReplicaIndex,
+    default_planner: Option<ReplicaIndex>,
     stagger_delay: Duration,
     /// Exceeds the `stagger_delay` of every replica.
     last_stagger_delay: Duration,
@@ -113,6 +114,9 @@ pub(super) struct Ownership {
     /// Reports that have accumulated during congestion count from then on, at one standby after the other.
     congestion_ignored_until: Timestamp,
     probe: Option<Probe>,
+    /// The connected phones that have sent a `Status` since this replica lost the cell although it was preferred.
+    /// Any other phone may have caused that takeover, so the cell does not move back without it.
+    confirmed_phones: Option<FxHashSet<PhoneId>>,
     unresponsive_reports: Reports,
     /// The phone and the arrival time of a `Request` that this replica has received without planning.
     unanswered_request: Option<(PhoneId, Timestamp)>,
@@ -124,6 +128,7 @@ impl Ownership {
         let rank = list_successors(cell, config.replica_count).take_while(|&other| other != config.replica).count();
         Self {
             replica: config.replica,
+            default_planner: list_successors(cell, config.replica_count).next(),
             stagger_delay: STAGGER_DELAY * rank.saturating_sub(1) as u32,
             last_stagger_delay: STAGGER_DELAY * u32::from(config.replica_count),
             expected_report_duration: config.parameters.control_rtt().saturating_sub(PLANNER_TIMEOUT / 2),
@@ -144,6 +149,7 @@ impl Ownership {
             minority_ignored_until: now,
             congestion_ignored_until: now,
             probe: None,
+            confirmed_phones: None,
             unresponsive_reports: Reports::default(),
             unanswered_request: None,
             superseded_reports: Reports::default(),
@@ -185,7 +191,10 @@ impl Ownership {
             self.reports_ignored_until = now + PLANNER_TIMEOUT;
             // Reports may have caused this takeover, and their limit applies to all replicas together.
             if self.own_epoch.is_some() || !self.unresponsive_reports.intervals.is_empty() {
-                self.minority_ignored_until = now + MINORITY_CLAIM_INTERVAL;
+                // A move back can omit a few phones, which must be able to revert it.
+                if Some(epoch.replica) != self.default_planner || !self.unresponsive_reports.intervals.is_empty() {
+                    self.minority_ignored_until = now + MINORITY_CLAIM_INTERVAL;
+                }
                 let doubled = (2 * self.report_backoff).clamp(REPORTED_CLAIM_INTERVAL, MAX_REPORT_BACKOFF);
                 let is_repeated = now - self.peer_claimed_at < 3 * MAX_REPORT_BACKOFF;
                 self.report_backoff =
@@ -206,6 +215,15 @@ impl Ownership {
     pub(super) fn record_status(&mut self, phone: PhoneId) {
         if let Some(probe) = &mut self.probe {
             probe.responders.insert(phone);
+        }
+        if let Some(phones) = &mut self.confirmed_phones {
+            phones.insert(phone);
+        }
+    }
+
+    pub(super) fn remove_phone(&mut self, phone: PhoneId) {
+        if let Some(phones) = &mut self.confirmed_phones {
+            phones.remove(&phone);
         }
     }
 
@@ -336,7 +354,9 @@ impl Ownership {
         self.probe.take_if(|probe| now >= probe.expires_at);
         if let Some(probe) = &self.probe {
             let required_count = MOVE_BACK_ANSWER_SHARE * f64::from(planner.phone_count);
-            return (probe.responders.len() as f64 >= required_count).then(|| self.claim_cell(now));
+            let has_all_phones =
+                self.confirmed_phones.as_ref().is_none_or(|phones| phones.len() >= planner.phone_count as usize);
+            return (has_all_phones && probe.responders.len() as f64 >= required_count).then(|| self.claim_cell(now));
         }
         let waited = now - self.waiting_since;
         if waited < self.hold_down.max(self.report_backoff)
@@ -357,6 +377,7 @@ impl Ownership {
         self.own_epoch = Some(epoch);
         self.peer_phone_count = 0;
         self.claimed_at = Some(now);
+        self.confirmed_phones = None;
         self.probe = None;
         (self.unresponsive_reports, self.unanswered_request) = (Reports::default(), None);
         self.superseded_reports = Reports::default();
@@ -368,6 +389,7 @@ impl Ownership {
         self.hold_down = if was_stable { MIN_HOLD_DOWN } else { (2 * self.hold_down).min(MAX_HOLD_DOWN) };
         self.own_epoch = None;
         self.waiting_since = now;
+        self.confirmed_phones = self.view.is_preferred.then(FxHashSet::default);
         Decision::Resign
     }
 }

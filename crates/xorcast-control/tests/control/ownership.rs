@@ -620,3 +620,49 @@ fn former_planner_answers_a_demand_with_use_origin_after_the_announcement_of_its
     }
     assert_eq!(cluster.list_planners(0), [0]);
 }
+
+/// Returns a cluster in which phone 0 does not reach replica 0, and its reports have moved cell 0 to replica 1.
+fn take_over_for_one_phone() -> Cluster {
+    let mut cluster = Cluster::start();
+    cluster.nodes[0].sessions.remove(&0);
+    report_unresponsive(&mut cluster, 1, 1000);
+    assert_eq!(cluster.list_planners(0), [1]);
+    cluster
+}
+
+/// See journal/bug-move-back-strands-phones.md.
+#[test]
+fn cell_moves_back_only_when_its_reporter_reaches_the_preferred_replica() {
+    let mut cluster = take_over_for_one_phone();
+    cluster.advance_ms(70_000);
+    assert_eq!((cluster.list_planners(0), cluster.count_takeovers(0)), (vec![1], 2));
+    // Phone 1 has answered an earlier probe, so its suspension does not prevent the move.
+    cluster.nodes[0].sessions.remove(&1);
+    cluster.connect_phone(0, 0);
+    cluster.advance_ms(70_000);
+    assert_eq!(cluster.list_planners(0), [0]);
+}
+
+/// Restarts replica 0, to which phone 0 does not connect. Returns the planners of cell 0 after that phone's request.
+fn request_after_restart(mut cluster: Cluster) -> Vec<usize> {
+    cluster.nodes[0] = cluster.create_node(0);
+    cluster.advance_ms(1000);
+    (1..PHONES_PER_CELL).for_each(|phone| _ = cluster.connect_phone(phone, 0));
+    cluster.advance_ms(10_000);
+    cluster.send_request(0, 1, "clip-20");
+    cluster.advance_ms(1400);
+    cluster.list_planners(0)
+}
+
+#[test]
+fn request_of_one_phone_reverts_a_move_back_to_a_restarted_replica() {
+    assert_eq!(request_after_restart(Cluster::start()), [1]);
+}
+
+/// Open bug: journal/bug-move-back-strands-phones.md.
+#[test]
+#[should_panic(expected = "known bug: a restarted replica takes the cell from its reporter")]
+fn reporter_keeps_a_planner_when_the_preferred_replica_restarts_after_the_takeover() {
+    let planners = request_after_restart(take_over_for_one_phone());
+    assert_eq!(planners, [1], "known bug: a restarted replica takes the cell from its reporter");
+}
