@@ -2,10 +2,19 @@
 
 State: open
 
-An independent model tester (core) found it on real processes. Idle sharers that reach no origin can make other phones' requests for uncached clips late.
+An independent model tester (core) cut 12 idle sharers of a cell of 50 off from the origins, on real processes, while 36 healthy phones requested three new clips. Up to 22 requests were late, by up to 6.3 s.
 
-**Cause.** `find_free_relay` prefers empty relays, and so those whose fetches fail. With 12 such phones of 50, 11 to 22 of 36 requests were late.
+**Cause.** The planner forgot a relay's failed grant. It prefers the relay with the emptiest buffer, which was always one whose fetches fail. Each failure cost 1.5 s and a part of the paced deadline rate.
 
-**Attempts.** Making a failed relay the last choice for 30 s left none late in two runs on real processes. It is not merged: with it and the change for moving back, `two-stalls-801287` served 39.2%, below its floor of 40%.
+**Partial fix.** A deadline grant that delivers no piece starts a backoff of 30 s for its phone. The planner first looks for a free relay, a sharing requester and a reclaimable buffer among the other phones, and only then among all.
+An outage of the origin therefore removes no relay. Preemptible grants do not count, because they also expire at a busy origin.
 
-**Test.** None in the repository.
+Three runs of the tester's script then had no late request, and longest waits of 11.7 to 12.1 s. A run without the fix had 23 late requests.
+With links of 20 kbit/s instead of a partition, none was late either, but the longest wait was 15.3 s: a grant that delivers slowly starts no backoff.
+
+**Cost.** The other sharers relay more during a backoff, which a cancelled fetch can also start. A new planner must find each failing relay again.
+
+**Tests** in xorcast-planner: `relays_without_an_origin_make_no_request_late` had late requests in 12 of 16 cells without the fix. `relays_get_grants_again_after_an_outage_of_the_origin` covers the opposite error.
+
+**Still open.** Each failing relay costs at least one grant, and the planner tries the candidates in the order of their slots. In mock cells of 1,000 phones, no request is late if the first 50 fail. If the first 200 do, 11 to 34 of 36 are late, as without the fix.
+Preferring relays whose grants have succeeded was not tried. `many_relays_without_an_origin_make_no_request_late` is expected to fail.

@@ -11,7 +11,7 @@ use xorcast_proto::{Grant, GrantSerial, Priority, RELAY_BUFFER_PIECES, Timestamp
 use crate::cell::Cell;
 use crate::open_grants::{OpenGrant, OpenGrants};
 use crate::phones::PhoneSlot;
-use crate::relays::has_relay;
+use crate::relays::{RelayQuery, has_relay};
 use crate::request::{Request, RequestSlot};
 use crate::schedule::{
     CellSchedule, Class, GRANT_TIME_S, MIN_GRANT_PIECES, OUTCOME_TIME_S, OriginWork, PREEMPTIBLE_LIFETIME,
@@ -121,12 +121,12 @@ impl GrantIssuer {
         let relay_limit = (cell.envelope.origin_share_rate * RELAY_GRANT_S).max(MIN_GRANT_PIECES) as usize;
         let limit = if work.is_relayed { relay_limit.min(RELAY_BUFFER_PIECES) } else { count };
         while count > 0 {
+            let mut grant_count = count.min(limit);
             let fetcher = match work.is_relayed {
-                true => self.select_fetcher(now, cell, work.part, limit),
+                true => self.select_fetcher(now, cell, work, limit, grant_count),
                 false => Some(Fetcher::Requester(work.part.request)),
             };
-            let mut grant_count = count.min(limit);
-            let Some(fetcher) = fetcher.or_else(|| self.select_fallback_fetcher(now, cell, work, grant_count)) else {
+            let Some(fetcher) = fetcher else {
                 break;
             };
             if let Fetcher::Relay(relay) = fetcher {
@@ -138,45 +138,47 @@ impl GrantIssuer {
         count
     }
 
-    /// Chooses who fetches the shortfall of `part`: its own phone if no other waits. Otherwise many relays do, so that
-    /// no single opt-out loses much. Returns `None` if no relay has space for `piece_count` and no requester can relay.
-    fn select_fetcher(&mut self, now: Timestamp, cell: &mut Cell, part: Part, piece_count: usize) -> Option<Fetcher> {
-        let slot = part.request;
-        let Request { phone, clip, deadline, allowances, .. } = cell.requests[slot];
-        let requests = cell.clips[clip].requesters.iter().map(|&other| (other, &cell.requests[other]));
-        let mut waiting =
-            requests.filter(|(_, other)| other.is_active() && other.estimate_remaining(part.segment) > 0.0);
-        if allowances.relay <= 0 || waiting.clone().count() <= 1 {
-            return Some(Fetcher::Requester(slot));
-        }
-        if let Some(relay) = self.open.relays.find_free_relay(cell, clip, piece_count) {
-            return Some(Fetcher::Relay(relay));
-        }
-        if cell.phones.can_relay(phone) {
-            return Some(Fetcher::Requester(slot));
-        }
-        // The grant counts as the fetcher's own supply, so it must not be due after the fetcher's request.
-        let can_fetch = |other: &Request| {
-            other.deadline >= deadline && other.is_reporting(now) && cell.phones.can_relay(other.phone)
-        };
-        waiting.find(|(_, other)| can_fetch(other)).map(|(other, _)| Fetcher::Requester(other))
-    }
-
-    /// Chooses a relay whose buffer is in use. Returns `None` if `work` must wait until the bus has drained one.
-    fn select_fallback_fetcher(
+    /// Chooses who fetches the shortfall of `work`: its own phone if no other waits. Otherwise many relays do, so that
+    /// no single opt-out loses much. Returns `None` if `work` must wait until the bus has drained a relay buffer.
+    fn select_fetcher(
         &mut self,
         now: Timestamp,
         cell: &mut Cell,
         work: &OriginWork,
-        piece_count: usize,
+        max_grant_count: usize,
+        grant_count: usize,
     ) -> Option<Fetcher> {
-        let clip = cell.requests[work.part.request].clip;
-        if let Some(relay) = self.open.reclaim_relay(now, cell, clip, piece_count) {
+        let slot = work.part.request;
+        let Request { clip, allowances, .. } = cell.requests[slot];
+        if allowances.relay <= 0 || iterate_waiting_requests(cell, work.part).count() <= 1 {
+            return Some(Fetcher::Requester(slot));
+        }
+        let fetcher = [false, true].into_iter().find_map(|ignores_backoff| {
+            let query = RelayQuery { now, clip, piece_count: grant_count, ignores_backoff };
+            self.find_free_fetcher(cell, work.part, RelayQuery { piece_count: max_grant_count, ..query })
+                .or_else(|| self.open.reclaim_relay(cell, query).map(Fetcher::Relay))
+        });
+        fetcher.or_else(|| {
+            // Admission has booked one copy for all requesters, so only preemptible work may cost a copy for each.
+            let must_wait = work.class == Class::Deadline && has_relay(cell, clip);
+            (!must_wait).then_some(Fetcher::Requester(slot))
+        })
+    }
+
+    /// Returns a relay that has space for the pieces of `query`, or else a requester of `part` that can relay.
+    fn find_free_fetcher(&self, cell: &Cell, part: Part, query: RelayQuery) -> Option<Fetcher> {
+        if let Some(relay) = self.open.relays.find_free_relay(cell, query) {
             return Some(Fetcher::Relay(relay));
         }
-        // Admission has booked one copy for all requesters, so only preemptible work may cost a copy for each.
-        let must_wait = work.class == Class::Deadline && has_relay(cell, clip);
-        (!must_wait).then_some(Fetcher::Requester(work.part.request))
+        let Request { phone, deadline, .. } = cell.requests[part.request];
+        if query.allows_phone(cell, phone) {
+            return Some(Fetcher::Requester(part.request));
+        }
+        // The grant counts as the fetcher's own supply, so it must not be due after the fetcher's request.
+        let can_fetch = |other: &Request| {
+            other.deadline >= deadline && other.is_reporting(query.now) && query.allows_phone(cell, other.phone)
+        };
+        iterate_waiting_requests(cell, part).find(|&other| can_fetch(&cell.requests[other])).map(Fetcher::Requester)
     }
 
     /// Grants `fetcher` up to `count` pieces of `work`.
@@ -242,4 +244,11 @@ impl GrantIssuer {
             request_deadline,
         });
     }
+}
+
+/// Returns the active requests for the clip of `part` that lack pieces of its segment.
+fn iterate_waiting_requests(cell: &Cell, part: Part) -> impl Iterator<Item = RequestSlot> {
+    cell.clips[cell.requests[part.request].clip].requesters.iter().copied().filter(move |&slot| {
+        cell.requests[slot].is_active() && cell.requests[slot].estimate_remaining(part.segment) > 0.0
+    })
 }

@@ -7,7 +7,7 @@ use crate::bits;
 use crate::cell::Cell;
 use crate::clip::ClipSlot;
 use crate::phones::PhoneSlot;
-use crate::relays::RelayBuffers;
+use crate::relays::{RelayBuffers, RelayQuery};
 use crate::request::RequestSlot;
 use crate::schedule::{Class, GRANT_TIME_S, OUTCOME_TIME_S, OriginWork};
 use crate::segments::Part;
@@ -68,15 +68,9 @@ impl OpenGrants {
     }
 
     /// See [`RelayBuffers::reclaim_relay`].
-    pub fn reclaim_relay(
-        &mut self,
-        now: Timestamp,
-        cell: &mut Cell,
-        clip: ClipSlot,
-        piece_count: usize,
-    ) -> Option<PhoneSlot> {
+    pub fn reclaim_relay(&mut self, cell: &mut Cell, query: RelayQuery) -> Option<PhoneSlot> {
         let is_open = |serial| self.grants.iter().any(|grant| grant.serial == serial);
-        self.relays.reclaim_relay(now, cell, clip, piece_count, is_open)
+        self.relays.reclaim_relay(cell, query, is_open)
     }
 
     /// Returns the pieces that the bus should leave to the origin.
@@ -152,12 +146,23 @@ impl OpenGrants {
         self.grants.retain(|grant| grant.phone != slot);
     }
 
-    pub fn handle_result(&mut self, cell: &mut Cell, phone: PhoneSlot, serial: GrantSerial, fetched_count: u32) {
+    pub fn handle_result(
+        &mut self,
+        now: Timestamp,
+        cell: &mut Cell,
+        phone: PhoneSlot,
+        serial: GrantSerial,
+        fetched_count: u32,
+    ) {
         let Some(index) = self.grants.iter().position(|grant| grant.serial == serial && grant.phone == phone) else {
             return;
         };
         let grant = self.grants.swap_remove(index);
         let (fetched, unfetched) = grant.pieces.split_at(grant.pieces.len().min(fetched_count as usize));
+        // A preemptible grant also fails on a healthy link, when the origin is busy.
+        if grant.work.class == Class::Deadline && fetched.is_empty() {
+            cell.phones.start_relay_backoff(now, phone);
+        }
         let is_sharer = cell.phones.is_sharer(phone);
         let is_holder = if is_sharer { cell.phones.can_relay(phone) } else { grant.request.is_some() };
         if (grant.work.is_shortfall || grant.work.class == Class::Deadline) && is_holder {

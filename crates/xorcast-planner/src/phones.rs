@@ -18,6 +18,8 @@ const QUARANTINE_REPORT_COUNT: usize = 3;
 pub const MAX_REPORTS_PER_RECEIVER: usize = 128;
 /// A stall of the whole radio looks like an unheard sender, so only repeated exclusions are long.
 const MIN_EXCLUSION_DURATION: Duration = Duration::from_secs(1);
+/// Exceeds the default deadline, so that a request meets a failing relay only once.
+const RELAY_BACKOFF: Duration = Duration::from_secs(30);
 /// Phone sets grow in steps of this many words, because each step copies every holder matrix.
 const GROWTH_WORDS: usize = bits::BLOCK_WORDS;
 
@@ -35,6 +37,8 @@ pub struct Phone {
     /// Until then, the phone is no sharer, because its frames have reached nobody.
     excluded_until: Timestamp,
     exclusion_duration: Duration,
+    /// Until then, the phone relays only what no other phone can.
+    relay_backoff_until: Timestamp,
 }
 
 #[derive(Debug)]
@@ -110,6 +114,15 @@ impl PhoneTable {
         self.can_relay(slot) && now < self.phones[slot].lease_expires_at
     }
 
+    /// Makes `slot` the last choice as a relay, after a deadline grant has delivered no piece to it.
+    pub fn start_relay_backoff(&mut self, now: Timestamp, slot: PhoneSlot) {
+        self.phones[slot].relay_backoff_until = now + RELAY_BACKOFF;
+    }
+
+    pub fn has_relay_backoff(&self, now: Timestamp, slot: PhoneSlot) -> bool {
+        now < self.phones[slot].relay_backoff_until
+    }
+
     pub fn count_sharers(&self) -> usize {
         bits::count_common(&self.sharers, &self.sharers) as usize
     }
@@ -135,6 +148,7 @@ impl PhoneTable {
             lease_expires_at: previous.map_or(now, |phone| phone.lease_expires_at),
             excluded_until: previous.map_or(Timestamp(0), |phone| phone.excluded_until),
             exclusion_duration: previous.map_or(Duration::ZERO, |phone| phone.exclusion_duration),
+            relay_backoff_until: previous.map_or(Timestamp(0), |phone| phone.relay_backoff_until),
         };
         let slot = match self.find_slot(id) {
             Some(slot) => {

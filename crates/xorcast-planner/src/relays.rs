@@ -13,6 +13,25 @@ use crate::schedule::MIN_GRANT_PIECES;
 /// Of this many phones with free space, the one that buffers the fewest pieces becomes the relay.
 const CANDIDATE_COUNT: usize = 16;
 
+/// Which phones may fetch a grant of `piece_count` pieces of `clip` for other phones.
+#[derive(Clone, Copy, Debug)]
+pub struct RelayQuery {
+    pub now: Timestamp,
+    pub clip: ClipSlot,
+    pub piece_count: usize,
+    pub ignores_backoff: bool,
+}
+
+impl RelayQuery {
+    pub fn allows_phone(&self, cell: &Cell, phone: PhoneSlot) -> bool {
+        cell.phones.can_relay(phone) && (self.ignores_backoff || !cell.phones.has_relay_backoff(self.now, phone))
+    }
+
+    fn allows_relay(&self, cell: &Cell, phone: PhoneSlot) -> bool {
+        self.allows_phone(cell, phone) && is_relay(cell, self.clip, phone)
+    }
+}
+
 /// The pieces of one grant.
 #[derive(Debug)]
 struct RelayLoad {
@@ -59,10 +78,10 @@ impl RelayBuffers {
         });
     }
 
-    /// Returns a relay for `clip` that can store `piece_count` pieces without evicting any.
-    pub fn find_free_relay(&self, cell: &Cell, clip: ClipSlot, piece_count: usize) -> Option<PhoneSlot> {
+    /// Returns a relay that can store the pieces of `query` without evicting any.
+    pub fn find_free_relay(&self, cell: &Cell, query: RelayQuery) -> Option<PhoneSlot> {
         let relays = bits::iterate(cell.phones.get_sharers())
-            .filter(|&phone| is_relay(cell, clip, phone) && self.has_space(phone, piece_count));
+            .filter(|&phone| query.allows_relay(cell, phone) && self.has_space(phone, query.piece_count));
         let candidates: Vec<_> = relays.take(CANDIDATE_COUNT).map(|phone| (phone, self.count_pieces(phone))).collect();
         let min_count = candidates.iter().map(|&(_, count)| count).min()?;
         cell.phones
@@ -74,35 +93,33 @@ impl RelayBuffers {
     /// If no relay has space for `piece_count` pieces even then, it returns one that has space for a smaller grant.
     pub fn reclaim_relay(
         &mut self,
-        now: Timestamp,
         cell: &mut Cell,
-        clip: ClipSlot,
-        piece_count: usize,
+        query: RelayQuery,
         is_open: impl Fn(GrantSerial) -> bool,
     ) -> Option<PhoneSlot> {
-        if let Some(relay) = self.find_free_relay(cell, clip, piece_count) {
+        if let Some(relay) = self.find_free_relay(cell, query) {
             return Some(relay);
         }
         let (mut blocked_phones, mut index) = (Vec::new(), 0);
         while let Some(load) = self.loads.get(index) {
             if blocked_phones.contains(&load.phone) {
                 index += 1;
-            } else if is_relay(cell, clip, load.phone)
-                && !load.is_awaiting_broadcast(now, cell)
+            } else if query.allows_relay(cell, load.phone)
+                && !load.is_awaiting_broadcast(query.now, cell)
                 && !is_open(load.serial)
             {
                 let load = self.loads.remove(index);
                 if let Some(evicted_clip) = load.clip {
                     cell.clips[evicted_clip].remove_relayed_pieces(load.phone, &load.pieces);
                 }
-                if self.has_space(load.phone, piece_count) {
+                if self.has_space(load.phone, query.piece_count) {
                     return Some(load.phone);
                 }
             } else {
                 blocked_phones.push(load.phone);
             }
         }
-        self.find_free_relay(cell, clip, MIN_GRANT_PIECES as usize)
+        self.find_free_relay(cell, RelayQuery { piece_count: MIN_GRANT_PIECES as usize, ..query })
     }
 
     pub fn count_free_pieces(&self, phone: PhoneSlot) -> usize {

@@ -386,7 +386,7 @@ impl Planner {
                 }
             }
             PhoneMessage::FetchResult { grant, fetched_count } => {
-                self.issuer.open.handle_result(&mut self.cell, phone_slot, grant, fetched_count);
+                self.issuer.open.handle_result(now, &mut self.cell, phone_slot, grant, fetched_count);
             }
             PhoneMessage::FetchedPieces { content, ref pieces } => {
                 let pieces = pieces.clone();

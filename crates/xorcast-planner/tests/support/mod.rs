@@ -11,6 +11,7 @@ use xorcast_proto::timing::{FRAME_LIFETIME, LEASE_DURATION, PROGRESS_INTERVAL, U
 use xorcast_proto::*;
 
 const STEP: Duration = Duration::from_millis(5);
+const FETCH_TIMEOUT: Duration = Duration::from_millis(1500);
 const START: Timestamp = Timestamp(1_000_000_000);
 
 pub struct Placement {
@@ -69,6 +70,10 @@ pub struct MockPhone {
     pub is_misreporting: bool,
     /// Its frames use airtime, and reach no phone.
     pub drops_sent_frames: bool,
+    /// Its fetches fail after [`FETCH_TIMEOUT`].
+    pub is_origin_unreachable: bool,
+    /// Its frames expire in its own queue, and use no airtime.
+    pub has_slow_transmitter: bool,
     pub ordered_count: u64,
     renewed_at: Timestamp,
 }
@@ -199,6 +204,8 @@ impl MockCell {
             loss: parameters.bus_loss,
             is_misreporting: false,
             drops_sent_frames: false,
+            is_origin_unreachable: false,
+            has_slow_transmitter: false,
             ordered_count: 0,
             renewed_at: START,
         };
@@ -478,6 +485,10 @@ impl MockCell {
                 assert_eq!(message, CoordinatorMessage::RequestLease { sent_at: self.now, is_retry: true });
                 self.send_status(phone.0 as usize);
             }
+            PlannerOutput::Grant { grant, .. } if self.phones[grant.phone.0 as usize].is_origin_unreachable => {
+                let result = PhoneMessage::FetchResult { grant: grant.serial, fetched_count: 0 };
+                self.send_message(self.now + FETCH_TIMEOUT, grant.phone, result);
+            }
             PlannerOutput::Grant { grant, pieces } => {
                 self.origin_piece_count += pieces.len();
                 self.schedule_event(self.now + self.parameters.control_rtt(), Event::FetchStart(grant, pieces));
@@ -542,7 +553,7 @@ impl MockCell {
             FrameHeader { round: order.round, stripe: 0, terms: transmission.terms.clone() }.write_to(&mut header);
             let frame_bytes = header.len() as f64 + f64::from(self.parameters.geometry.symbol_bytes);
             end_s = self.bus_free_at_s.max(arrival_s) + frame_bytes / to_bytes_per_second(self.parameters.bus_mbit_s);
-            if end_s > expiry_s {
+            if end_s > expiry_s || self.phones[sender.0 as usize].has_slow_transmitter {
                 (outcome, end_s) = (OrderOutcome::Dropped, expiry_s);
             } else if self.phones[sender.0 as usize].drops_sent_frames {
                 self.bus_free_at_s = end_s;
