@@ -35,9 +35,9 @@ impl CatalogFeed {
         CoordinatorMessage::Catalog(Box::new(CatalogMessage::Summary(self.snapshot.read().summary)))
     }
 
-    /// Never waits. A request for the committed summary stays unanswered without a majority.
+    /// Never waits. A request for the committed state stays unanswered without a majority.
     pub fn answer_request(self: &Arc<Self>, context: &Arc<Context>, request: CatalogRequest, sender: &MessageSender) {
-        if !matches!(request, CatalogRequest::CommittedSummary { .. }) {
+        if !matches!(request, CatalogRequest::CommittedSummary { .. } | CatalogRequest::KnownClipId { .. }) {
             return self.send_response(context, &request, sender);
         }
         let (feed, context, sender) = (self.clone(), context.clone(), sender.clone());

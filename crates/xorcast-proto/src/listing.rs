@@ -72,6 +72,11 @@ pub enum CatalogRequest {
     CommittedSummary {
         query_id: u64,
     },
+    /// Asks whether a stored or a taken-down clip has the ID with this hash. It is answered like `CommittedSummary`.
+    KnownClipId {
+        query_id: u64,
+        clip_id_hash: Hash,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,5 +96,9 @@ pub enum CatalogMessage {
     CommittedSummary {
         query_id: u64,
         summary: ListingSummary,
+    },
+    KnownClipId {
+        query_id: u64,
+        is_known: bool,
     },
 }

@@ -113,6 +113,10 @@ fn fill_and_catalog_messages_match_their_vectors() {
     let revision = ListingRevision { next_content: CONTENT, write_revision: 2 };
     let summary = CatalogMessage::Summary(ListingSummary { revision, digest: [1; 8], is_live: true });
     assert_encoding(CoordinatorMessage::Catalog(Box::new(summary)), "0f 00 0205 0101010101010101 01");
+    let request = CatalogRequest::KnownClipId { query_id: 7, clip_id_hash: HASH };
+    assert_encoding(PhoneMessage::Catalog(request), "0f 03 07 H");
+    let answer = CatalogMessage::KnownClipId { query_id: 7, is_known: true };
+    assert_encoding(CoordinatorMessage::Catalog(Box::new(answer)), "0f 04 07 01");
 }
 
 #[test]

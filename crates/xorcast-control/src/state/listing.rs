@@ -1,8 +1,8 @@
 //! The catalog as phones get it: a listing, and the posters that it names.
 
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
-use xorcast_coding::Listing;
+use rustc_hash::{FxHashMap, FxHashSet};
+use xorcast_coding::{Listing, hash_bytes};
 use xorcast_proto::{
     CatalogMessage, CatalogRequest, Hash, ListedClip, ListedFile, ListedPoster, ListingRevision, ListingSummary,
 };
@@ -20,6 +20,8 @@ pub struct CatalogSnapshot {
     pub summary: ListingSummary,
     listing: Listing,
     posters: FxHashMap<Hash, Bytes>,
+    /// Of the stored and the taken-down clips.
+    clip_id_hashes: FxHashSet<Hash>,
 }
 
 impl CatalogSnapshot {
@@ -37,6 +39,9 @@ impl CatalogSnapshot {
             CatalogRequest::Poster(hash) => CatalogMessage::Poster { hash, data: self.posters.get(&hash).cloned() },
             CatalogRequest::CommittedSummary { query_id } => {
                 CatalogMessage::CommittedSummary { query_id, summary: self.summary }
+            }
+            CatalogRequest::KnownClipId { query_id, clip_id_hash } => {
+                CatalogMessage::KnownClipId { query_id, is_known: self.clip_id_hashes.contains(&clip_id_hash) }
             }
         }
     }
@@ -60,6 +65,7 @@ impl VenueState {
             summary,
             listing,
             posters: posters.map(|(hash, poster)| (*hash, poster.data.clone())).collect(),
+            clip_id_hashes: self.catalog.clips.keys().map(|clip_id| hash_bytes(clip_id.as_bytes())).collect(),
         }
     }
 

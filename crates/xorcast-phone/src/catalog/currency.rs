@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
+use xorcast_coding::hash_bytes;
 use xorcast_net::Rejection;
 use xorcast_proto::timing::DECISION_TIMEOUT;
 use xorcast_proto::{CatalogRequest, ListingRevision, RefusalReason};
@@ -24,18 +25,23 @@ pub(super) const UNAVAILABLE: RequestError =
 
 #[derive(Default)]
 pub(super) struct Currency {
-    queries: Mutex<BTreeMap<u64, oneshot::Sender<ListingRevision>>>,
+    pub revision_queries: Queries<ListingRevision>,
+    pub clip_id_queries: Queries<bool>,
     rejection: watch::Sender<Option<Rejection>>,
 }
 
-impl Currency {
-    pub fn complete_query(&self, query_id: u64, revision: ListingRevision) {
-        _ = self.queries.lock().remove(&query_id).map(|sender| sender.send(revision));
+/// The open queries whose answer is a `T`, by their IDs.
+#[derive(Default)]
+pub(super) struct Queries<T>(Mutex<BTreeMap<u64, oneshot::Sender<T>>>);
+
+impl<T> Queries<T> {
+    pub fn complete_query(&self, query_id: u64, answer: T) {
+        _ = self.0.lock().remove(&query_id).map(|sender| sender.send(answer));
     }
 
-    fn register_query(&self) -> (u64, oneshot::Receiver<ListingRevision>) {
+    fn register_query(&self) -> (u64, oneshot::Receiver<T>) {
         let (query_id, (sender, receiver)) = (fastrand::u64(..), oneshot::channel());
-        let mut queries = self.queries.lock();
+        let mut queries = self.0.lock();
         queries.retain(|_, sender| !sender.is_closed());
         queries.insert(query_id, sender);
         (query_id, receiver)
@@ -52,26 +58,42 @@ impl Catalog {
     /// have not arrived within [`TRANSFER_TIMEOUT`]; only an admission can then tell a clip's current version.
     /// The error is a refusal, if no majority has answered within the time that an admission has.
     pub(crate) async fn synchronize_listing(&self) -> Result<bool, RequestError> {
-        let mut rejection = self.0.currency.rejection.subscribe();
-        let revision = tokio::select! {
-            biased;
-            Ok(Some(rejection)) = async { rejection.wait_for(Option::is_some).await.map(|value| *value) } => {
-                return Err(RequestError::Unauthorized(rejection));
-            }
-            revision = tokio::time::timeout(DECISION_TIMEOUT, self.query_committed_revision()) => revision.or(Err(UNAVAILABLE))?,
-        };
+        let revision = self.wait_for_answer(self.query_committed_revision()).await?;
         let is_current = |state: &State| state.summary.is_some_and(|own| own.revision >= revision);
         Ok(tokio::time::timeout(TRANSFER_TIMEOUT, self.0.state.subscribe().wait_for(is_current)).await.is_ok())
     }
 
-    /// Repeats the query until a replica answers. While none is connected, it waits for a connection.
+    /// Returns whether a stored or a taken-down clip has `clip_id`. The listing has only the stored ones.
+    /// The errors are those of [`Self::synchronize_listing`].
+    pub(crate) async fn is_known_clip_id(&self, clip_id: &str) -> Result<bool, RequestError> {
+        let clip_id_hash = hash_bytes(clip_id.as_bytes());
+        let build_request = |query_id| CatalogRequest::KnownClipId { query_id, clip_id_hash };
+        self.wait_for_answer(self.run_query(&self.0.currency.clip_id_queries, build_request)).await
+    }
+
+    async fn wait_for_answer<T>(&self, query: impl Future<Output = T>) -> Result<T, RequestError> {
+        let mut rejection = self.0.currency.rejection.subscribe();
+        tokio::select! {
+            biased;
+            Ok(Some(rejection)) = async { rejection.wait_for(Option::is_some).await.map(|value| *value) } => {
+                Err(RequestError::Unauthorized(rejection))
+            }
+            answer = tokio::time::timeout(DECISION_TIMEOUT, query) => answer.or(Err(UNAVAILABLE)),
+        }
+    }
+
     pub(super) async fn query_committed_revision(&self) -> ListingRevision {
-        let ((query_id, answer), mut replicas) = (self.0.currency.register_query(), self.0.replicas.subscribe());
+        let build_request = |query_id| CatalogRequest::CommittedSummary { query_id };
+        self.run_query(&self.0.currency.revision_queries, build_request).await
+    }
+
+    /// Repeats the query until a replica answers. While none is connected, it waits for a connection.
+    async fn run_query<T>(&self, queries: &Queries<T>, build_request: impl Fn(u64) -> CatalogRequest) -> T {
+        let ((query_id, answer), mut replicas) = (queries.register_query(), self.0.replicas.subscribe());
         let mut selector = replicas.borrow().get_selector();
         let send_queries = async {
             loop {
-                let is_sent =
-                    replicas.borrow_and_update().send_request(selector, CatalogRequest::CommittedSummary { query_id });
+                let is_sent = replicas.borrow_and_update().send_request(selector, build_request(query_id));
                 if is_sent {
                     tokio::time::sleep(QUERY_INTERVAL).await;
                     self.0.replicas.send_modify(|replicas| replicas.select_next_replica(selector));
@@ -82,8 +104,8 @@ impl Catalog {
             }
         };
         tokio::select! {
-            Ok(revision) = answer => revision,
-            revision = send_queries => revision,
+            Ok(answer) = answer => answer,
+            answer = send_queries => answer,
         }
     }
 }

@@ -31,12 +31,12 @@ impl Catalog {
         [Some(name), stem.filter(is_unlisted), directory].into_iter().flatten().collect()
     }
 
-    /// Returns the ID of the only HLS video, if `name` is a generic playlist name such as `index.m3u8`.
+    /// Returns the ID of the only HLS video, if `name` is a generic playlist name such as `index.m3u8`, and no ID.
     pub(crate) async fn find_owner_of_playlist(&self, name: &str) -> Result<Option<String>, RequestError> {
         let is_generic = name.rsplit_once('.').is_some_and(|(stem, extension)| {
             is_generic_playlist_name(stem) && MediaType::from_extension(extension) == Some(MediaType::HlsPlaylist)
         });
-        if !is_generic {
+        if !is_generic || self.is_known_clip_id(name).await? {
             return Ok(None);
         }
         if !self.synchronize_listing().await? {

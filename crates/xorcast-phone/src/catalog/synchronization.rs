@@ -45,11 +45,14 @@ impl Catalog {
     pub(crate) fn handle_message(&self, replica: ReplicaIndex, message: CatalogMessage) {
         let summary = match message {
             CatalogMessage::Poster { hash, data } => return self.0.poster_requests.complete_requests(hash, data),
+            CatalogMessage::KnownClipId { query_id, is_known } => {
+                return self.0.currency.clip_id_queries.complete_query(query_id, is_known);
+            }
             CatalogMessage::Summary(summary) => summary,
             CatalogMessage::CommittedSummary { query_id, summary } => {
                 // An answer that comes after the timeout of its query also bounds the revision.
                 self.0.state.send_if_modified(|state| state.raise_committed_revision(summary.revision));
-                self.0.currency.complete_query(query_id, summary.revision);
+                self.0.currency.revision_queries.complete_query(query_id, summary.revision);
                 summary
             }
             CatalogMessage::Buckets { summary, buckets } => {

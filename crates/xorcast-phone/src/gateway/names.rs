@@ -45,6 +45,12 @@ async fn serve_name(
     let catalog = context.source.get_catalog();
     let mut clip_ids = catalog.map_or_else(|| vec![name], |catalog| catalog.resolve_name(name));
     clip_ids.retain(|clip_id| current_catalog.is_none_or(|catalog| catalog.find_current_version(clip_id).is_some()));
+    // The ID of a taken-down clip names no other clip.
+    if let Some(catalog) = catalog.filter(|_| clip_ids.iter().any(|&clip_id| clip_id != name))
+        && catalog.is_known_clip_id(name).await?
+    {
+        clip_ids = vec![name];
+    }
     let get_file_path = |clip_id: &str| name[clip_id.len()..].strip_prefix('/');
     if let (&Method::HEAD, Some(catalog), Some(clip_id)) = (&request.method, current_catalog, clip_ids.first())
         && let Some(version) = catalog.find_current_version(clip_id)

@@ -201,6 +201,36 @@ async fn unlisted_id_that_ends_with_an_extension_names_no_other_clip() -> Result
     Ok(())
 }
 
+/// journal/bug-gateway-stem-serves-other-clip.md
+#[tokio::test]
+async fn taken_down_id_that_ends_with_an_extension_names_no_other_clip() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let cluster = start_cluster(0).await?;
+    let build_clip =
+        |clip_id, content: &'static str| ClipContent { content: content.into(), ..generate_clip(clip_id, 0) };
+    cluster.operator.publish_clips([build_clip("goal", "stem"), build_clip("goal.mp4", "first")]).await?;
+    let phone = Phone::start(cluster.build_app_options(PHONE, 0)).await?;
+    assert!(phone.get_catalog().wait_until_synchronized(TIMEOUT).await);
+    let get_url = |phone: &Phone, name: &str| format!("{}/clips/{name}", phone.get_gateway_url());
+    let read_clip = async |name: &str| {
+        let response = build_loopback_client().get(get_url(&phone, name)).send().await?;
+        anyhow::Ok(response.error_for_status()?.text().await?)
+    };
+    assert_eq!(read_clip("goal.mp4").await?, "first");
+
+    cluster.operator.api.take_down_clips(&["goal.mp4".to_owned()]).await?;
+    let new_phone = Phone::start(cluster.build_app_options(PhoneId(2), 0)).await?;
+    assert!(new_phone.get_catalog().wait_until_synchronized(TIMEOUT).await);
+    for url in [&phone, &new_phone].map(|phone| get_url(phone, "goal.mp4")) {
+        assert_eq!(fetch_statuses(&[("HEAD", &url), ("GET", &url)]).await?, [404, 404]);
+    }
+    assert_eq!(read_clip("goal.webm").await?, "stem");
+
+    cluster.operator.publish_clips([build_clip("goal.mp4", "second")]).await?;
+    assert_eq!(read_clip("goal.mp4").await?, "second");
+    Ok(())
+}
+
 /// journal/bug-listed-url-404-after-segment.md
 #[tokio::test]
 async fn listed_url_of_a_segmented_clip_does_not_join_the_download_of_its_old_encoding() -> Result<()> {
