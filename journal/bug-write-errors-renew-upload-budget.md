@@ -1,11 +1,13 @@
-# Write errors and a crash renew the upload budget
+# Write errors and a crash renewed the upload budget
 
-State: open
+State: fixed
 
-An independent model tester (clients) found it on real processes. A sharer whose writes fail and that then crashes can exceed its upload budget.
+An independent model tester (clients) found it on real processes. A sharer whose writes failed and that then crashed delivered 4.2 MB in three runs, with a budget of 1.5 MB.
 
-**Cause.** `write_upload_count` only logs its error, and the frames are sent.
+**Cause.** `write_upload_count` only logged its error, and the frames were sent.
 
-**Attempts.** None, for lack of time.
+**Fix.** A failed write discards its frames and pauses sharing, like a stalled one. The phone repeats the write every second, and shares again after one has succeeded or the budget has been removed.
 
-**Test.** None in the repository.
+**Cost.** A phone with a budget does not share while it cannot write.
+
+**Test.** `budget_pauses_sharing_until_the_upload_count_can_be_written` failed without the fix.

@@ -89,6 +89,14 @@ impl SettingsFile {
         open_locked_file(&self.path).map(|file| *self.file.lock() = file)
     }
 
+    /// Makes every write fail until [`Self::reopen`].
+    #[cfg(test)]
+    pub fn reopen_read_only(&self) {
+        let mut file = self.file.lock();
+        file.unlock().unwrap();
+        *file = File::open(&self.path).unwrap().into();
+    }
+
     /// Writes and syncs the result of `get_settings`. Of concurrent calls, the last to write has the latest settings.
     pub fn save(&self, get_settings: impl FnOnce() -> Settings) -> io::Result<()> {
         let result = self.write_record(get_settings).and_then(|()| self.sync_file());

@@ -1,5 +1,6 @@
-//! Holds frames until their upload count is stored, and pauses sharing while the storage is stalled.
+//! Holds frames until their upload count is stored, and pauses sharing while the storage is stalled or fails.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,6 +24,8 @@ pub(super) struct Transmissions {
     /// The frames that the running write covers.
     saving: Vec<(FrameBatch, Option<ConfirmationId>)>,
     is_write_overdue: bool,
+    /// The latest write of the upload count has failed.
+    has_write_failed: bool,
     pub paused_until: Option<Timestamp>,
 }
 
@@ -51,14 +54,20 @@ impl DeliveryState {
 impl Driver {
     /// Follows each input of the state machine, and can produce further outputs.
     pub(super) fn advance_transmissions(&self, state: &mut DeliveryState, now: Timestamp) {
+        let has_budget = state.settings.limits.upload_budget_bytes.is_some();
         if self.wait_limit.take_read_timeout() {
             state.pause_sharing(now);
         } else if state.transmissions.paused_until.is_some_and(|paused_until| paused_until <= now) {
-            let is_stalled = state.transmissions.is_write_overdue || self.wait_limit.has_overdue_operation();
+            let must_retry_write = has_budget && state.transmissions.has_write_failed;
+            if must_retry_write {
+                self.upload_count_changed.notify_one();
+            }
+            let is_stalled =
+                must_retry_write || state.transmissions.is_write_overdue || self.wait_limit.has_overdue_operation();
             state.transmissions.paused_until = is_stalled.then_some(now + PAUSE_INTERVAL);
             state.machine.set_storage_stalled(now, is_stalled, &mut state.outputs);
         }
-        if state.settings.limits.upload_budget_bytes.is_none() {
+        if !has_budget {
             let batches = std::mem::take(&mut state.transmissions.unsaved);
             state.send_transmissions(batches);
         } else if !state.transmissions.unsaved.is_empty() {
@@ -76,11 +85,13 @@ impl Driver {
             });
             let driver = self.clone();
             let mut write = std::pin::pin!(run_blocking(move || driver.write_upload_count()));
-            let is_overdue = tokio::time::timeout(STORAGE_TIMEOUT, &mut write).await.is_err();
+            let result = tokio::time::timeout(STORAGE_TIMEOUT, &mut write).await;
+            let (is_overdue, has_failed) = (result.is_err(), matches!(result, Ok(Err(_))));
             self.update_delivery_state(|state, now| {
                 state.transmissions.is_write_overdue = is_overdue;
+                state.transmissions.has_write_failed = has_failed;
                 // After a suspension of the process, the timeout does not fire if the write has ended.
-                if is_overdue || now - started_at > FRAME_LIFETIME {
+                if is_overdue || has_failed || now - started_at > FRAME_LIFETIME {
                     state.pause_sharing(now);
                 }
                 let batches = std::mem::take(&mut state.transmissions.saving);
@@ -91,19 +102,69 @@ impl Driver {
                 state.send_transmissions(batches);
             });
             if is_overdue {
-                write.await;
-                self.delivery.lock().transmissions.is_write_overdue = false;
+                let has_failed = write.await.is_err();
+                let transmissions = &mut self.delivery.lock().transmissions;
+                (transmissions.is_write_overdue, transmissions.has_write_failed) = (false, has_failed);
             }
         }
     }
 
-    fn write_upload_count(&self) {
+    fn write_upload_count(&self) -> io::Result<()> {
         let get_settings = || {
             let state = self.delivery.lock();
             Settings { uploaded_bytes: state.machine.get_uploaded_bytes(), ..state.settings }
         };
-        if let Err(error) = self.storage.settings_file.write_record(get_settings) {
-            tracing::debug!(%error, "cannot store the upload count");
-        }
+        let result = self.storage.settings_file.write_record(get_settings);
+        result.inspect_err(|error| tracing::debug!(%error, "cannot store the upload count"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::mpsc;
+    use xorcast_net::{ClusterSetup, Scope, Topology};
+    use xorcast_phone_core::Output;
+    use xorcast_proto::{CellId, PhoneId, VenueParameters};
+
+    use super::*;
+    use crate::{Phone, PhoneOptions, SharingLimits};
+
+    async fn wait_until(driver: &Driver, condition: impl Fn(&Transmissions) -> bool) {
+        let poll = async {
+            while !condition(&driver.delivery.lock().transmissions) {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), poll).await.expect("the condition is still false");
+    }
+
+    /// journal/bug-write-errors-renew-upload-budget.md
+    #[tokio::test]
+    async fn budget_pauses_sharing_until_the_upload_count_can_be_written() {
+        let venue = VenueParameters::reference(50);
+        let topology = Topology::allocate_loopback(3, 1, venue.cell_count).unwrap();
+        let (setup, directory) = (ClusterSetup::generate(venue, topology).unwrap(), tempfile::tempdir().unwrap());
+        let token = setup.issue_token(Scope::Phone(PhoneId(1)));
+        let options = PhoneOptions::new(setup.config, token, directory.path().to_owned(), CellId(0), 0);
+        let phone = Phone::start(options).await.unwrap();
+        let limits = SharingLimits { upload_budget_bytes: Some(1 << 20), ..Default::default() };
+        phone.set_sharing_limits(limits).await.unwrap();
+        let (driver, (radio, mut commands)) = (&phone.driver, mpsc::unbounded_channel());
+        let _radio = std::mem::replace(&mut driver.delivery.lock().queues.radio, radio);
+
+        driver.storage.settings_file.reopen_read_only();
+        driver.update_delivery(|_, _, outputs| {
+            let frames = xorcast_radio::FrameBatchBuilder::with_capacity(0).build();
+            outputs.push(Output::Radio(RadioCommand::Transmit { frames, confirmation: None }));
+        });
+        wait_until(driver, |transmissions| transmissions.unsaved.is_empty() && transmissions.saving.is_empty()).await;
+        let mut commands = std::iter::from_fn(|| commands.try_recv().ok());
+        assert!(!commands.any(|command| matches!(command, RadioCommand::Transmit { .. })), "the frames were sent");
+        let first_expiry = driver.delivery.lock().transmissions.paused_until;
+        wait_until(driver, |transmissions| transmissions.paused_until != first_expiry).await;
+        assert!(driver.delivery.lock().transmissions.paused_until.is_some(), "sharing has resumed without a write");
+
+        driver.storage.settings_file.reopen().unwrap();
+        wait_until(driver, |transmissions| transmissions.paused_until.is_none()).await;
     }
 }
