@@ -174,12 +174,6 @@ impl Phone {
         }
     }
 
-    /// Keeps a completed clip at its URL for a player that the caller cannot observe.
-    pub(crate) fn build_clip_retainer(&self, clip_id: String) -> impl FnOnce(&Clip) + use<> {
-        let gateway = Arc::downgrade(&self.driver.gateway);
-        move |clip| gateway.upgrade().into_iter().for_each(|gateway| gateway.retain_clip(&clip_id, clip))
-    }
-
     /// Ends each open request with [`RequestError::Stopped`].
     pub(crate) fn close_requests(&self) {
         self.driver.close_requests();

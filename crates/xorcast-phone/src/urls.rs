@@ -3,13 +3,15 @@
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use xorcast_coding::{format_hash, parse_hash};
 use xorcast_phone_core::ClipVersion;
-use xorcast_proto::{ContentId, Hash, MediaType, hls_archive};
+use xorcast_proto::{ContentId, Hash, MediaType, RequestSerial, hls_archive};
 
 /// All but the unreserved characters of RFC 3986.
 const RESERVED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
 
 /// Precedes a stream's ID in its URL, as an extension of the version's name.
 const STREAM_ID_PREFIX: &str = ".stream-";
+/// Precedes the serial of a console's request in the same way.
+const SERIAL_PREFIX: &str = ".request-";
 
 /// Names a version in a URL. Two clips can have the same file, so only `content` makes it unique.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,12 +48,29 @@ pub(crate) fn format_version_url(base_url: &str, version: &ClipVersion) -> Strin
 
 /// Gives a result of [`format_version_url`] the ID of one stream, so that a `DELETE` releases no other.
 pub(crate) fn insert_stream_id(url: &mut String, stream_id: u64) {
-    url.insert_str(url.rfind('/').unwrap_or(url.len()), &format!("{STREAM_ID_PREFIX}{stream_id}"));
+    insert_number(url, STREAM_ID_PREFIX, stream_id);
 }
 
 /// `path` is that of [`VersionKey::parse_path`].
 pub(crate) fn parse_stream_id(path: &str) -> Option<u64> {
-    path.split('/').next()?.split_once(STREAM_ID_PREFIX)?.1.parse().ok()
+    parse_number(path, STREAM_ID_PREFIX)
+}
+
+/// Like [`insert_stream_id`], for a request of the console.
+pub(crate) fn insert_request_serial(url: &mut String, serial: RequestSerial) {
+    insert_number(url, SERIAL_PREFIX, serial.0);
+}
+
+pub(crate) fn parse_request_serial(path: &str) -> Option<RequestSerial> {
+    parse_number(path, SERIAL_PREFIX).map(RequestSerial)
+}
+
+fn insert_number(url: &mut String, prefix: &str, number: u64) {
+    url.insert_str(url.rfind('/').unwrap_or(url.len()), &format!("{prefix}{number}"));
+}
+
+fn parse_number(path: &str, prefix: &str) -> Option<u64> {
+    path.split('/').next()?.split_once(prefix)?.1.parse().ok()
 }
 
 pub(crate) fn format_catalog_url(gateway_url: &str, version: &ClipVersion) -> String {

@@ -13,11 +13,12 @@ use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWrite
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
-use crate::gateway::CLIP_RETENTION;
+use crate::gateway::{CLIP_RETENTION, Gateway};
 use crate::messages::{Command, Event, RequestTag, encode_line};
 use crate::request::RequestHandle;
 use crate::request_events::report_request;
-use crate::{Clip, ClipRequest, ClusterConfig, FillProgress, Phone, PlacementRecord, Status};
+use crate::urls::insert_request_serial;
+use crate::{ClipRequest, ClusterConfig, FillProgress, Phone, PlacementRecord, Status};
 
 const MAX_LINE_BYTES: usize = 64 << 10;
 /// While this many events are unread, the errors of invalid commands are only counted, and other events wait in their tasks.
@@ -161,8 +162,8 @@ impl Interpreter<'_> {
                     false => self.phone.request_clip(&clip_id),
                 };
                 self.requests.insert(tag, Arc::downgrade(&request));
-                let retain_clip = self.phone.build_clip_retainer(clip_id);
-                tokio::spawn(forward_events(tag, request, is_streaming, self.events.clone(), retain_clip));
+                let gateway = Arc::downgrade(&self.phone.driver.gateway);
+                tokio::spawn(forward_events(tag, request, is_streaming, self.events.clone(), gateway, clip_id));
             }
             Command::Cancel { tag } => {
                 if let Some(request) = self.requests.get(&tag).and_then(Weak::upgrade) {
@@ -199,16 +200,28 @@ async fn forward_events(
     request: Arc<RequestHandle>,
     is_streaming: bool,
     events: mpsc::Sender<Event>,
-    retain_clip: impl FnOnce(&Clip),
+    gateway: Weak<Gateway>,
+    clip_id: String,
 ) {
+    let (serial, mut is_retained) = (request.serial, false);
     let mut reports = pin!(report_request(tag, request.clone(), is_streaming));
-    while let Some(event) = reports.next().await {
+    while let Some(mut event) = reports.next().await {
+        if let Event::Accepted { url, .. } | Event::Completed { url, .. } = &mut event {
+            insert_request_serial(url, serial);
+        }
+        // A `DELETE` can follow the event at once.
+        if matches!(event, Event::Completed { .. })
+            && let (Ok(clip), Some(gateway)) = (request.wait_for_clip().await, gateway.upgrade())
+        {
+            gateway.retain_clip(serial, &clip_id, clip);
+            is_retained = true;
+        }
         _ = events.send(event).await;
     }
-    drop(events);
-    if let Ok(clip) = request.wait_for_clip().await {
-        retain_clip(&clip);
+    drop((request, events));
+    if is_retained {
         tokio::time::sleep(CLIP_RETENTION).await;
+        gateway.upgrade().inspect(|gateway| gateway.end_retention(serial));
     }
 }
 
@@ -276,5 +289,61 @@ impl StatusReporter {
         if let Some(error) = status.fill_error.as_ref().filter(|_| status.fill_error != previous.fill_error) {
             events.push(Event::Error { message: error.to_string() });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use xorcast_phone_core::{AcceptedClip, Buffer, CompletedClip, MemoryBuffer, RequestEvent};
+    use xorcast_proto::{ContentId, Geometry, RequestSerial, Signed};
+
+    use super::*;
+    use crate::ClipVersion;
+    use crate::gateway::{ClipSource, RequestPublisher};
+
+    struct EmptySource(Arc<Gateway>);
+
+    impl ClipSource for EmptySource {
+        fn request_clip(&self, _: &str, _: bool) -> ClipRequest {
+            RequestPublisher::new(self.0.get_registry().clone(), RequestSerial(0), None).1
+        }
+    }
+
+    /// Returns the URL of the `Completed` event.
+    async fn complete_request(gateway: &Arc<Gateway>, serial: u64, buffer: Arc<dyn Buffer>) -> String {
+        let (content, media_type) = (ContentId(1), Default::default());
+        let clip = ClipVersion { content, version: 1, clip_hash: [0; 32], size_bytes: 4, media_type };
+        let payload = xorcast_coding::build_manifest(b"goal", Geometry::for_clip_size(1 << 20), None).unwrap();
+        let manifest = Arc::new(Signed { payload, signature: Default::default() });
+        let (publisher, request) = RequestPublisher::new(gateway.get_registry().clone(), RequestSerial(serial), None);
+        let accepted = AcceptedClip { clip, rendition: Default::default(), manifest, buffer: buffer.clone() };
+        publisher.publish_event(RequestEvent::Accepted(accepted));
+        let completed = CompletedClip { clip, buffer, source_bytes: Default::default() };
+        publisher.publish_event(RequestEvent::Completed(completed));
+        let (sender, mut events) = mpsc::channel(2);
+        tokio::spawn(forward_events(0, request.0, false, sender, Arc::downgrade(gateway), "goal".to_owned()));
+        events.recv().await;
+        let Some(Event::Completed { url, .. }) = events.recv().await else { panic!("expected Completed") };
+        url
+    }
+
+    /// journal/bug-console-clips-exhaust-disk-reserve.md
+    #[tokio::test]
+    async fn clip_is_freed_once_each_of_its_urls_has_been_deleted() {
+        let (gateway, listener) = Gateway::bind(0, Geometry::for_clip_size(1 << 20)).unwrap();
+        tokio::spawn(gateway.clone().serve(listener, EmptySource(gateway.clone())));
+        let (buffer, client) = (Arc::new(MemoryBuffer::default()), xorcast_net::build_loopback_client());
+        buffer.write_at(0, b"goal").unwrap();
+        let first_url = complete_request(&gateway, 1, buffer.clone()).await;
+        let second_url = complete_request(&gateway, 2, buffer.clone()).await;
+        let weak_buffer = Arc::downgrade(&buffer);
+        drop(buffer);
+
+        for _ in 0..2 {
+            client.delete(&first_url).send().await.unwrap().error_for_status().unwrap();
+        }
+        assert_eq!(client.head(&second_url).send().await.unwrap().status(), 200);
+        client.delete(&second_url).send().await.unwrap().error_for_status().unwrap();
+        assert_eq!(weak_buffer.strong_count(), 0, "the clip is held after the DELETE of each URL");
     }
 }

@@ -40,7 +40,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::sync::Notify;
 use tokio::task::{AbortHandle, JoinSet};
 use xorcast_net::get_timestamp;
-use xorcast_proto::Geometry;
+use xorcast_proto::{Geometry, RequestSerial};
 
 pub use self::access::parse_origin;
 use self::access::{AllowedOrigins, Secret, add_cors_headers, build_preflight_response};
@@ -98,11 +98,17 @@ impl Gateway {
         &self.registry
     }
 
-    /// Pins a completed clip at its own URL.
-    pub(crate) fn retain_clip(&self, clip_id: &str, clip: &Clip) {
+    /// Pins a completed clip at its own URL. No limit evicts it before [`Self::end_retention`] or a `DELETE` that names
+    /// `serial`.
+    pub(crate) fn retain_clip(&self, serial: RequestSerial, clip_id: &str, clip: Clip) {
         let (clip_id, data) = (clip_id.to_owned(), VersionData::Buffer(clip.buffer.clone(), clip.duration));
         self.pins.replace_data(clip.version, &data);
         drop(self.pins.acquire_pin(Pin { kind: PinKind::Retained, clip_id, version: clip.version, data }));
+        self.pins.recent_clips.lock().insert(serial, clip);
+    }
+
+    pub(crate) fn end_retention(&self, serial: RequestSerial) {
+        self.pins.recent_clips.lock().remove(&serial);
     }
 
     /// Implements [`xorcast_phone_core::Storage::release_clip`] for the clips of [`Self::retain_clip`].

@@ -4,6 +4,7 @@
 //! has left a clip. A pin therefore lasts until a timeout, a limit, a takedown or a `DELETE`. The limits evict the least
 //! recently read pin, and never one that has a reader.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,11 +13,11 @@ use futures_util::stream::{self, StreamExt};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 use xorcast_net::{get_timestamp, sleep_until};
-use xorcast_proto::{Geometry, MAX_OFFERS_PER_PHONE, Timestamp, fits_phone_size_limit};
+use xorcast_proto::{Geometry, MAX_OFFERS_PER_PHONE, RequestSerial, Timestamp, fits_phone_size_limit};
 
 use crate::request::VersionData;
 use crate::urls::VersionKey;
-use crate::{Catalog, ClipVersion};
+use crate::{Catalog, Clip, ClipVersion};
 
 /// A download of `/clips/{id}` is cancelled this long after its last reader has left. ExoPlayer retries within 2 s.
 pub const IDLE_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(3);
@@ -24,7 +25,7 @@ pub const IDLE_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(3);
 pub const MAX_IDLE_DOWNLOADS: usize = 2;
 /// A version is kept this long after its last reader has left, which covers a pause during halftime.
 const PIN_TIMEOUT: Duration = Duration::from_secs(30 * 60);
-/// The URL of the console's `Completed` event is valid for at least this long, and afterwards while it is pinned.
+/// The URL of the console's `Completed` event is valid for this long or until its `DELETE`, and then while it is pinned.
 pub(crate) const CLIP_RETENTION: Duration = Duration::from_secs(30);
 /// The streams of one version count once against the other limits.
 const MAX_STREAM_PINS_PER_VERSION: usize = MAX_OFFERS_PER_PHONE;
@@ -82,6 +83,8 @@ impl Entry {
 pub(super) struct Pins {
     /// From the least to the most recently used.
     entries: Mutex<Vec<Entry>>,
+    /// The clips of the console's requests during their [`CLIP_RETENTION`]. No limit evicts them.
+    pub recent_clips: Mutex<BTreeMap<RequestSerial, Clip>>,
     piece_bytes: u64,
     insertions: Notify,
     releases: Notify,
@@ -109,6 +112,7 @@ impl Pins {
     pub fn new(geometry: Geometry) -> Self {
         Self {
             entries: Mutex::default(),
+            recent_clips: Mutex::default(),
             piece_bytes: geometry.piece_bytes(),
             insertions: Notify::new(),
             releases: Notify::new(),

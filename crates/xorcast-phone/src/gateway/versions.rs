@@ -11,7 +11,7 @@ use super::response::{HttpError, Response, build_response_head};
 use super::source::RouteContext;
 use super::{hls, transport_stream};
 use crate::ClipVersion;
-use crate::urls::{VersionKey, parse_stream_id};
+use crate::urls::{VersionKey, parse_request_serial, parse_stream_id};
 
 /// With `is_catalog_url`, the gateway requests a listed version that the phone lacks, and pins it.
 pub(super) async fn serve_version(
@@ -25,6 +25,9 @@ pub(super) async fn serve_version(
         VersionKey::parse_path(path).ok_or_else(|| HttpError::new(StatusCode::NOT_FOUND, message))?;
     let stream_kind = parse_stream_id(path).map(PinKind::Stream);
     if request.method == Method::DELETE {
+        if let Some(serial) = parse_request_serial(path) {
+            context.pins.recent_clips.lock().remove(&serial);
+        }
         context.pins.release_pins(key, |kind| match stream_kind {
             Some(stream_kind) => kind == stream_kind,
             None if is_catalog_url => matches!(kind, PinKind::Version | PinKind::Download),
