@@ -80,3 +80,15 @@ pub enum RadioBackEnd {
     /// UDP multicast. `interface` is a local address, or `0.0.0.0` for the interface that routes `group`.
     Multicast { group: SocketAddrV4, interface: Ipv4Addr },
 }
+
+#[cfg(test)]
+impl PhoneOptions {
+    /// Returns the options of a phone whose cluster does not run.
+    pub(crate) fn new_offline(data_directory: &std::path::Path) -> Self {
+        let venue = xorcast_proto::VenueParameters::reference(50);
+        let topology = xorcast_net::Topology::allocate_loopback(3, 1, venue.cell_count).unwrap();
+        let setup = xorcast_net::ClusterSetup::generate(venue, topology).unwrap();
+        let token = setup.issue_token(xorcast_net::Scope::Phone(xorcast_proto::PhoneId(1)));
+        Self::new(setup.config, token, data_directory.to_owned(), CellId(0), 0)
+    }
+}

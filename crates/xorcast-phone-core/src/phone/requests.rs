@@ -140,6 +140,23 @@ impl Phone {
         Some(1.0 - f64::from(download.sum_deficits()) / f64::from(download.manifest.payload.source_piece_count))
     }
 
+    /// Returns whether other transfers must leave the phone's link to an accepted request. That holds while the request
+    /// waits for a reachable origin before its deadline, unless its mean rate would complete it in half of its time.
+    pub fn needs_downlink(&self, now: Timestamp) -> bool {
+        let is_behind = |request: &AcceptedRequest| {
+            let remaining_fraction = (request.deadline - now).div_duration_f64(self.config.deadline);
+            self.get_received_fraction(request.serial)
+                .is_some_and(|fraction| fraction < 2.0 * (1.0 - remaining_fraction))
+        };
+        let is_fetching = |download: &&Download| {
+            !download.are_origins_unreachable && self.fetcher.list_fetches(download.content).next().is_some()
+        };
+        self.downloads.iter().filter(is_fetching).any(|download| {
+            let mut requests = self.accepted_requests.iter().filter(|request| request.content == download.content);
+            requests.any(|request| now < request.deadline && is_behind(request))
+        })
+    }
+
     pub fn count_open_requests(&self) -> usize {
         self.undecided_requests.len() + self.accepted_requests.len()
     }

@@ -71,3 +71,27 @@ fn grant_ends_when_every_origin_stays_silent() {
         assert!(fixture.log.fetches.is_empty());
     }
 }
+
+/// journal/bug-posters-delay-accepted-request.md
+#[test]
+fn request_needs_the_downlink_only_while_its_fetch_is_behind() {
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 20));
+    let needs_downlink = |fixture: &mut Fixture| fixture.apply_input(|phone, now, _| phone.needs_downlink(now));
+    fixture.start_download(1, &clip);
+    fixture.advance_time(ORIGIN_KEEPALIVE_INTERVAL);
+    assert!(!needs_downlink(&mut fixture), "the request has no fetch");
+    fixture.send_message(0, clip.build_fetch(5, Priority::Rescue, (0..20).collect()));
+    assert!(needs_downlink(&mut fixture));
+    let fetch = fixture.log.fetches[0].clone();
+    fixture.send_response(0, clip.build_chunks(&fetch).remove(0));
+    assert!(!needs_downlink(&mut fixture), "the request is ahead");
+
+    let is_behind = (0..1000).any(|_| {
+        fixture.advance_time(ORIGIN_KEEPALIVE_INTERVAL);
+        fixture.send_response(0, OriginResponse::Keepalive);
+        needs_downlink(&mut fixture)
+    });
+    assert!(is_behind);
+    fixture.advance_time(Duration::from_secs(5));
+    assert!(!needs_downlink(&mut fixture), "no origin is reachable");
+}

@@ -1,6 +1,7 @@
 //! Fetches posters: all of them while the phone may fill outside a match, and otherwise those that the app asks for.
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,20 +21,27 @@ const MAX_IN_FLIGHT_BYTES: usize = 4 * MAX_POSTER_BYTES;
 const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(4);
 /// A read tries each connected replica, and gives up only after this many attempts.
 const MIN_ATTEMPT_COUNT: usize = 3;
+/// A poster that yields to an accepted request tests at this interval whether it still must.
+const DOWNLINK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const PREFETCH_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 /// The storage for posters is reserved in these steps, so that few changes of the catalog change the cache's quota.
 const RESERVATION_STEP_BYTES: u64 = 1 << 20;
 
 pub(super) struct PosterRequests {
     receivers: Mutex<BTreeMap<Hash, Vec<oneshot::Sender<Bytes>>>>,
-    in_flight_bytes: Semaphore,
+    in_flight_bytes: Arc<Semaphore>,
     next_request_at: Mutex<Instant>,
+    is_downlink_needed: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
 }
 
 impl Default for PosterRequests {
     fn default() -> Self {
-        let (in_flight_bytes, next_request_at) = (Semaphore::new(MAX_IN_FLIGHT_BYTES), Mutex::new(Instant::now()));
-        Self { receivers: Mutex::default(), in_flight_bytes, next_request_at }
+        Self {
+            receivers: Mutex::default(),
+            in_flight_bytes: Semaphore::new(MAX_IN_FLIGHT_BYTES).into(),
+            next_request_at: Mutex::new(Instant::now()),
+            is_downlink_needed: OnceLock::new(),
+        }
     }
 }
 
@@ -46,6 +54,9 @@ impl PosterRequests {
     }
 
     async fn register_request(&self, hash: Hash) -> oneshot::Receiver<Bytes> {
+        while self.is_downlink_needed.get().is_some_and(|is_needed| is_needed()) {
+            tokio::time::sleep(DOWNLINK_POLL_INTERVAL).await;
+        }
         let request_at = {
             let mut next_request_at = self.next_request_at.lock();
             let request_at = Instant::now().max(*next_request_at);
@@ -73,6 +84,11 @@ impl Catalog {
             }
         };
         Ok(Some(Poster { media_type: poster.media_type, data }))
+    }
+
+    /// No poster is requested while `is_downlink_needed` returns `true`.
+    pub(crate) fn set_downlink_condition(&self, is_downlink_needed: impl Fn() -> bool + Send + Sync + 'static) {
+        self.0.poster_requests.is_downlink_needed.get_or_init(|| Box::new(is_downlink_needed));
     }
 
     /// Returns the part of the quota that the listing's posters take.
@@ -131,7 +147,8 @@ impl Catalog {
 
     async fn fetch_poster(&self, poster: ListedPoster) -> Result<Bytes, PosterError> {
         let requests = &self.0.poster_requests;
-        let _permit = requests.in_flight_bytes.acquire_many(poster.size_bytes.min(MAX_POSTER_BYTES as u32)).await;
+        let size_bytes = poster.size_bytes.min(MAX_POSTER_BYTES as u32);
+        let permit = Arc::new(requests.in_flight_bytes.clone().acquire_many_owned(size_bytes).await);
         let attempt_count = self.0.replicas.borrow().count_links().max(MIN_ATTEMPT_COUNT);
         let first_selector = self.0.replicas.borrow().get_selector();
         for selector in first_selector..first_selector + attempt_count {
@@ -139,9 +156,18 @@ impl Catalog {
             if !self.0.replicas.borrow().send_request(selector, CatalogRequest::Poster(poster.hash)) {
                 break;
             }
-            match tokio::time::timeout(RESPONSE_TIMEOUT, response).await {
-                Ok(Ok(data)) => return Ok(data),
-                _ => self.0.replicas.send_modify(|replicas| replicas.select_next_replica(selector)),
+            // The response is in flight even if the app abandons its read.
+            let (catalog, permit) = (self.clone(), permit.clone());
+            let attempt = tokio::spawn(async move {
+                let _permit = permit;
+                let data = tokio::time::timeout(RESPONSE_TIMEOUT, response).await.ok().and_then(Result::ok);
+                if data.is_none() {
+                    catalog.0.replicas.send_modify(|replicas| replicas.select_next_replica(selector));
+                }
+                data
+            });
+            if let Ok(Some(data)) = attempt.await {
+                return Ok(data);
             }
         }
         Err(PosterError)
@@ -151,5 +177,60 @@ impl Catalog {
 impl State {
     fn may_prefetch(&self) -> bool {
         self.is_fill_allowed && self.summary.is_some_and(|summary| !summary.is_live)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use xorcast_net::split_stream;
+    use xorcast_proto::{MediaType, PhoneMessage, ReplicaIndex};
+
+    use super::*;
+    use crate::PhoneOptions;
+    use crate::request::Registry;
+    use crate::storage::DiskStorage;
+
+    const POSTER: ListedPoster = ListedPoster { hash: [1; 32], size_bytes: 1000, media_type: MediaType::Jpeg };
+
+    /// Starts to fetch [`POSTER`], and abandons that when a replica has received the request.
+    async fn abandon_fetch(is_downlink_needed: impl Fn() -> bool + Send + Sync + 'static) -> Catalog {
+        let directory = tempfile::tempdir().unwrap();
+        let options = PhoneOptions::new_offline(directory.path());
+        let storage = Arc::new(DiskStorage::open(directory.path(), 1024, String::new()).unwrap().0);
+        let catalog = Catalog::open(&options, &storage, &Arc::new(Registry::new(String::new()))).await;
+        catalog.set_downlink_condition(is_downlink_needed);
+        let (phone_stream, replica_stream) = tokio::io::duplex(1024);
+        let ((_, writer), (mut reader, _)) = (split_stream(phone_stream, 1024), split_stream(replica_stream, 1024));
+        catalog.set_replica_sender(ReplicaIndex(0), Some(writer.spawn_sender(1024)));
+        tokio::select! {
+            biased;
+            message = reader.receive::<PhoneMessage>() => {
+                assert_eq!(message.unwrap(), PhoneMessage::Catalog(CatalogRequest::Poster(POSTER.hash)));
+            }
+            result = catalog.fetch_poster(POSTER) => panic!("the fetch has ended with {result:?}"),
+        }
+        catalog
+    }
+
+    /// journal/bug-posters-delay-accepted-request.md
+    #[tokio::test]
+    async fn poster_is_requested_only_after_the_downlink_is_free() {
+        let call_count = Arc::new(AtomicUsize::new(0));
+        let counter = call_count.clone();
+        abandon_fetch(move || counter.fetch_add(1, Ordering::Relaxed) < 3).await;
+        assert!(call_count.load(Ordering::Relaxed) > 3, "the poster was requested while the downlink was needed");
+    }
+
+    /// journal/bug-posters-delay-accepted-request.md
+    #[tokio::test]
+    async fn abandoned_poster_counts_as_in_flight_until_its_response() {
+        let catalog = abandon_fetch(|| false).await;
+        let requests = &catalog.0.poster_requests;
+        assert_eq!(requests.in_flight_bytes.available_permits(), MAX_IN_FLIGHT_BYTES - POSTER.size_bytes as usize);
+        requests.complete_requests(POSTER.hash, None);
+        let all_permits = requests.in_flight_bytes.acquire_many(MAX_IN_FLIGHT_BYTES as u32);
+        drop(tokio::time::timeout(Duration::from_secs(60), all_permits).await.expect("the permit is still held"));
     }
 }

@@ -122,9 +122,7 @@ impl Driver {
 #[cfg(test)]
 mod tests {
     use tokio::sync::mpsc;
-    use xorcast_net::{ClusterSetup, Scope, Topology};
     use xorcast_phone_core::Output;
-    use xorcast_proto::{CellId, PhoneId, VenueParameters};
 
     use super::*;
     use crate::{Phone, PhoneOptions, SharingLimits};
@@ -141,11 +139,8 @@ mod tests {
     /// journal/bug-write-errors-renew-upload-budget.md
     #[tokio::test]
     async fn budget_pauses_sharing_until_the_upload_count_can_be_written() {
-        let venue = VenueParameters::reference(50);
-        let topology = Topology::allocate_loopback(3, 1, venue.cell_count).unwrap();
-        let (setup, directory) = (ClusterSetup::generate(venue, topology).unwrap(), tempfile::tempdir().unwrap());
-        let token = setup.issue_token(Scope::Phone(PhoneId(1)));
-        let options = PhoneOptions::new(setup.config, token, directory.path().to_owned(), CellId(0), 0);
+        let directory = tempfile::tempdir().unwrap();
+        let options = PhoneOptions::new_offline(directory.path());
         let phone = Phone::start(options).await.unwrap();
         let limits = SharingLimits { upload_budget_bytes: Some(1 << 20), ..Default::default() };
         phone.set_sharing_limits(limits).await.unwrap();
