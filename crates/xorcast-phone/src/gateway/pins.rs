@@ -267,4 +267,19 @@ mod tests {
         assert_eq!(Vec::from_iter(pins.entries.lock().iter().map(|entry| entry.pin.version.content.0)), [0, 1, 2, 4]);
         assert_eq!([(); 2].map(|()| pins.release_retained_pin(now)), [true, false]);
     }
+
+    /// journal/bug-console-clips-exhaust-disk-reserve.md
+    #[tokio::test]
+    async fn storage_of_a_phone_releases_the_pins_of_its_gateway() {
+        let (directory, size_bytes) = (tempfile::tempdir().unwrap(), 5 << 20);
+        let phone = crate::Phone::start(crate::PhoneOptions::new_offline(directory.path())).await.unwrap();
+        let (content, media_type) = (ContentId(0), Default::default());
+        let version = ClipVersion { content, version: 1, clip_hash: [0; 32], size_bytes, media_type };
+        let data = VersionData::Buffer(crate::create_buffer(directory.path(), size_bytes).unwrap(), None);
+        let pin = Arc::new(Pin { kind: PinKind::Retained, clip_id: String::new(), version, data });
+        let entries = &phone.driver.gateway.pins.entries;
+        entries.lock().push(Entry { pin, released_at: Timestamp(0) });
+        assert!(xorcast_phone_core::Storage::release_clip(&*phone.driver.storage));
+        assert!(entries.lock().is_empty());
+    }
 }
