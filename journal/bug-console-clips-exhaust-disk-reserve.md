@@ -14,4 +14,4 @@ The URLs of `accepted` and `completed` name their request's serial, so that it d
 
 **Cost.** On a full disk, a console URL that has not been read for 30 s can answer 404, also if the new request fails nevertheless. Listed URLs and `/streams` keep their pins. Two requests of the console for one version have different URLs.
 
-**Tests.** `full_disk_makes_the_driver_release_only_the_necessary_clips`, `full_disk_releases_only_the_idle_console_pins_that_hold_a_file`, `storage_of_a_phone_releases_the_pins_of_its_gateway` and `clip_is_freed_once_each_of_its_urls_has_been_deleted`.
+**Tests.** `full_disk_makes_the_driver_release_only_the_necessary_clips`, `full_disk_releases_only_the_idle_console_pins_that_hold_a_file`, `storage_of_a_phone_releases_the_pins_of_its_gateway` and `clip_is_freed_once_each_of_its_urls_has_been_deleted`. Each failed without the fix.

@@ -10,4 +10,4 @@ An independent model tester (clients) zeroed a stored poster, as a power loss ca
 
 **Cost.** A filling phone reads its posters once per start.
 
-**Test.** The system test `fill_replaces_a_damaged_poster_of_the_right_length_within_a_full_quota`.
+**Test.** The system test `fill_replaces_a_damaged_poster_of_the_right_length_within_a_full_quota` failed without the fix.

@@ -10,4 +10,4 @@ An independent model tester (clients) ran `clip segment` while the gateway downl
 
 **Cost.** A new read of `/clips/{id}` also starts a second download then.
 
-**Test.** The system test `listed_url_of_a_segmented_clip_does_not_join_the_download_of_its_old_encoding`.
+**Test.** The system test `listed_url_of_a_segmented_clip_does_not_join_the_download_of_its_old_encoding` failed without the fix.

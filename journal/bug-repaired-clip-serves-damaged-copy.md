@@ -8,4 +8,4 @@ An independent model tester (clients) damaged the file of a completed clip that 
 
 **Fix.** Reads [detect the damage](bug-replay-serves-damaged-clip.md). The registry prefers the most recently verified copy, a response tries every other copy after a failed read, and the pins move to the copy that replaces theirs.
 
-**Tests.** `version_url_serves_the_intact_one_of_two_copies` and the system test `pinned_urls_serve_the_published_bytes_after_damage_to_their_file`.
+**Tests.** `version_url_serves_the_intact_one_of_two_copies` and the system test `pinned_urls_serve_the_published_bytes_after_damage_to_their_file`. Each failed without the fix.

@@ -22,4 +22,4 @@ Decoding and placement use `read_unchecked_at`. They check signed hashes anyway,
 **Cost.** 0.2% of each temporary file's size on the heap, a checksum and a copy per read, and a read of the page for a write that is not an append.
 A request cannot ask for an outdated version or for the low rendition, so a response for the only copy of one ends at its damage.
 
-**Tests.** `damaged_page_fails_each_read_until_its_bytes_are_written_again`, `damaged_copy_is_no_longer_offered_but_a_slow_one_is` and the system test `pinned_urls_serve_the_published_bytes_after_damage_to_their_file`.
+**Tests.** `damaged_page_fails_each_read_until_its_bytes_are_written_again`, `damaged_copy_is_no_longer_offered_but_a_slow_one_is` and the system test `pinned_urls_serve_the_published_bytes_after_damage_to_their_file`. Each failed without the fix.
