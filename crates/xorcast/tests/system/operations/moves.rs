@@ -306,6 +306,8 @@ async fn origin_to_which_only_a_fill_has_failed_over_does_not_move() {
         # A failover soon after an origin's start does not count against it.
         sleep 6
         xorcast phase live
+        # An origin serves fills without the lease until its next poll of the phase.
+        for url in ${origin_urls[@]}; do wait_until "call_api $url/readyz | grep live"; done
         wait_until "call_api ${origin_urls[0]}/metrics | grep '^xorcast_origin_holds_lease 1'"
         start_phone --config hosts/app/cluster.toml --no-radio
         wait_for_status 'failed over from origin 0'
