@@ -155,6 +155,8 @@ async fn low_rendition_keeps_its_segments_if_its_stored_copy_is_purged_during_th
     let update = library.check_drafts(vec![xorcast_editor::Draft { file: None, ..drafts[0].clone() }], false).await?;
     let batch = library.check_drafts(drafts, false).await?;
     editor.run_line("update goal --low-rendition better.ts").await?;
+    // The end of a match purges only the versions that the allocation omits.
+    editor.cluster.operator.wait_for_allocation().await?;
     for phase in [xorcast_api::Phase::Live, xorcast_api::Phase::Placement] {
         api.set_phase(phase).await?;
     }
