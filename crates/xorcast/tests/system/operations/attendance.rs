@@ -99,7 +99,7 @@ async fn readiness_answers_while_a_replica_is_paused_or_dead() {
         start_cluster
         start_phone --no-radio
         wait_until "xorcast readiness | grep '1 of 1 phones complete'"
-        follower=$(xorcast status | awk '/^[12] .*follower/ { index_text = $1 } END { print index_text }')
+        wait_until 'follower=$(xorcast status | grep -Po "^[12](?= .*follower)" | tail -1); [[ $follower ]]'
         for signal in STOP KILL; do
             kill -$signal ${replica_pids[$follower]}
             call_api --max-time 5 ${replica_urls[0]}/v1/readiness | grep 'enrolled_phone_count.:1'
