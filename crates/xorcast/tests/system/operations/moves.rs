@@ -429,3 +429,22 @@ async fn editor_whose_file_lacks_an_origin_still_needs_two_copies() {
     )
     .await;
 }
+
+#[tokio::test]
+async fn only_replica_of_a_phone_moves_outside_a_match_only_without_open_requests() {
+    let script = r#"
+        publish_clip goal
+        sed 's/^fetch_address = "127.0.0.1/fetch_address = "127.0.0.9/' cluster.toml > stalled.toml
+        start_named_phone stalled 2 --config stalled.toml
+        wait_for_connections 1 2 1
+        watch_clip goal --retry 20 &
+        wait_until "call_api ${replica_urls[0]}/metrics | grep '^xorcast_open_requests 1'"
+        xorcast phase closed
+        expect_error 'waiting for the open requests' xorcast config move replica 1 127.0.0.2 --timeout 4s
+        xorcast config move replica 2 127.0.0.2
+        call_api ${replica_urls[0]}/metrics | grep '^xorcast_open_requests 1'
+        wait ${pids[coordinator-2]}
+    "#;
+    let set_deadline = "sed -i 's/^deadline_s = .*/deadline_s = 90/' cluster.toml";
+    run_cluster_script(&[set_deadline, START_WITH_PARTITIONED_PHONE, script].concat()).await;
+}
