@@ -327,6 +327,10 @@ fn takedown_reaches_the_phones_within_one_deadline_despite_other_requests() {
         cluster.advance_ms(500);
     }
     assert_eq!(list_notified_contents(&cluster), [20], "requests for another clip delay the deletion");
+    let revision = cluster.state.get_allocation_revision();
+    let is_current =
+        |message: &_| matches!(message, CoordinatorMessage::ContentsRetired(notice) if notice.revision == revision);
+    assert!(cluster.phones[0].inbox.iter().any(is_current), "a phone ignores a notice with an earlier revision");
 }
 
 /// Lists the distinct content IDs in the retirement notices that phone 0 has received.
