@@ -10,6 +10,6 @@ An independent model tester (takeovers) found this regression of [an earlier fix
 
 **Fix.** Only the phones that [answer a ping](bug-move-counts-dead-connections.md) count.
 
-**Cost.** A suspended app never delays a move, even if it could reach no other replica.
+**Cost.** A suspended app [seldom delays a move](bug-move-ignores-paused-phones.md), even if it could reach no other replica.
 
 **Test.** The system test `replica_with_every_running_phone_is_a_replacement_for_a_move` failed without the fix.

@@ -114,6 +114,7 @@ async fn serve_connection(
         datagram_permits: Arc::new(Semaphore::new(MAX_QUEUED_DATAGRAMS)),
         reached_origins: reached_origins.clone(),
         pong_cell: pong_cell.clone(),
+        first_unanswered_ping: Mutex::default(),
     };
     if !context.phones.insert_connection(phone, connection) {
         return;

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Instant;
 
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
@@ -25,6 +26,14 @@ pub struct Connection {
     pub reached_origins: watch::Sender<Vec<bool>>,
     /// The cell of the latest [`PhoneMessage::Pong`].
     pub pong_cell: watch::Sender<CellId>,
+    pub first_unanswered_ping: Mutex<Option<Ping>>,
+}
+
+#[derive(Clone)]
+pub struct Ping {
+    pub sent_at: Instant,
+    /// Changes when the phone answers.
+    pub pong_cell: watch::Receiver<CellId>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -65,11 +74,21 @@ impl PhoneTable {
         Some(self.connections.read().by_phone.get(&phone)?.reached_origins.subscribe())
     }
 
-    /// Returns a receiver that changes when `phone` answers.
-    pub fn send_ping(&self, phone: PhoneId) -> Option<watch::Receiver<CellId>> {
-        let pong = self.connections.read().by_phone.get(&phone)?.pong_cell.subscribe();
+    /// Returns the first ping that `phone` has not answered, which is this one or an earlier one.
+    pub fn send_ping(&self, phone: PhoneId) -> Option<Ping> {
+        let ping = self.connections.read().by_phone.get(&phone).map(|connection| {
+            let mut ping = connection.first_unanswered_ping.lock();
+            ping.take_if(|ping| ping.pong_cell.has_changed().unwrap_or(true));
+            ping.get_or_insert_with(|| Ping { sent_at: Instant::now(), pong_cell: connection.pong_cell.subscribe() })
+                .clone()
+        })?;
         self.send_message(phone, &CoordinatorMessage::Ping);
-        Some(pong)
+        Some(ping)
+    }
+
+    /// Returns the cell of the last status of `phone`.
+    pub fn get_cell(&self, phone: PhoneId) -> Option<CellId> {
+        self.connections.read().by_phone.get(&phone)?.router.lock().get_cell()
     }
 
     pub fn count_phones(&self) -> usize {

@@ -92,7 +92,7 @@ fn build_router(context: Arc<Context>) -> Router {
         ("/v1/backup", get(operations::create_backup), Export, Linearizable),
         ("/v1/origin-policy", get(status::get_origin_policy), View, CaughtUp),
         ("/v1/origin-probes/{moved_index}", get(origin_probe::get_unreached_index), Operate, CaughtUp),
-        ("/v1/phone-probes", get(replica_probe::get_responders), Operate, Any),
+        ("/v1/phone-probes", get(replica_probe::get_probe_result), Operate, Any),
         ("/v1/origin-clips", get(origins::list_origin_clips), View, Linearizable),
         ("/v1/origin-reports", post(origins::record_origin_report), ServeOrigin, CaughtUp),
         (xorcast_api::CATALOG_RECORD_PATH, post(restoration::get_catalog_record), ServeOrigin, Any),

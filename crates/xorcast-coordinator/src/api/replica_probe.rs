@@ -8,7 +8,8 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use futures_util::future::try_join_all;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use xorcast_net::{ClusterConfig, ClusterSurvey, ServerId, ServerRole};
 use xorcast_proto::{CellId, PhoneId};
@@ -28,9 +29,26 @@ const PEER_TIMEOUT: Duration = Duration::from_secs(30);
 /// In a large venue, some phones are always reconnecting. This share of a cell may reach only the moved replica,
 /// unless one of them has an open request.
 const MAX_DEPENDENT_SHARE: f64 = 0.01;
+/// An app can stay suspended indefinitely, so a phone that has answered no ping for this long delays no move.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The phones that have answered one replica, and their cells.
 type Responders = FxHashMap<PhoneId, CellId>;
+
+/// The outcome of one replica's pings.
+#[derive(Default, Serialize, Deserialize)]
+pub struct ProbeResult {
+    responders: Responders,
+    /// The phones that are connected, and have not answered.
+    silent_phones: FxHashMap<PhoneId, SilentPhone>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct SilentPhone {
+    cell: Option<CellId>,
+    /// The time since its first unanswered ping.
+    silence_duration: Duration,
+}
 
 /// Returns a replica that cannot replace the one that `next` moves, because phones do not reach it.
 /// Only a move depends on this, because a restarted replica gets its phones back.
@@ -45,22 +63,20 @@ pub async fn find_unreached_replica(
     let is_serving = context.venue.read_state().get_unconfirmed_restore_time().is_none();
     let Some((moved_index, moved_sample)) = moved_replica.filter(|_| is_serving) else { return Ok(None) };
     let (started_at, pong_timeout) = (Instant::now(), compute_pong_timeout(context));
-    let responders = try_join_all((0..current.coordinators.len()).map(|index| async move {
+    let results = try_join_all((0..current.coordinators.len()).map(|index| async move {
         if index == usize::from(context.peers.own_index.0) {
             return Ok(ping_phones(context).await);
         }
         match fetch_from_peer(context, current, index, "/v1/phone-probes", PEER_TIMEOUT + pong_timeout).await {
-            Some(responders) => Ok(responders),
+            Some(result) => Ok(result),
             // A replica that is not ready serves no phone, and can refuse the request.
-            None if index == moved_index && !moved_sample.report.is_ready => Ok(Responders::default()),
+            None if index == moved_index && !moved_sample.report.is_ready => Ok(ProbeResult::default()),
             None => Err(HttpError::for_wait(format_args!("replica {index} to report which phones reach it"))),
         }
     }))
     .await?;
-    let dependent_phones = list_dependent_phones(current, &responders, moved_index);
-    let cell = find_dependent_cell(&responders[moved_index], &dependent_phones, |phone| {
-        context.venue.read_state().has_open_request(phone)
-    });
+    let has_open_request = |phone| context.venue.read_state().has_open_request(phone);
+    let cell = find_blocking_cell(current, &results, moved_index, has_open_request);
     let Some(index) = cell.and_then(|cell| list_replacements(current, cell, moved_index).next()) else {
         return Ok(None);
     };
@@ -69,7 +85,7 @@ pub async fn find_unreached_replica(
     Ok(Some(ServerId { role: ServerRole::Coordinator, index }))
 }
 
-pub async fn get_responders(State(context): ContextState) -> Json<Responders> {
+pub async fn get_probe_result(State(context): ContextState) -> Json<ProbeResult> {
     Json(ping_phones(&context).await)
 }
 
@@ -77,34 +93,79 @@ fn compute_pong_timeout(context: &Context) -> Duration {
     PONG_TIMEOUT + PONG_ROUND_TRIPS * context.config.venue.control_rtt()
 }
 
-async fn ping_phones(context: &Context) -> Responders {
-    let (mut phones, mut pongs) = (context.phones.list_token_ids(), Vec::new());
+async fn ping_phones(context: &Context) -> ProbeResult {
+    let (mut phones, mut pings) = (context.phones.list_token_ids(), Vec::new());
     // All replicas ping a phone at about the same time. Consecutive IDs, which can share a cell, are far apart.
     phones.sort_unstable_by_key(|(phone, _)| phone.0.reverse_bits());
     for batch in phones.chunks(PING_BATCH_SIZE) {
-        pongs.extend(batch.iter().filter_map(|&(phone, _)| Some((phone, context.phones.send_ping(phone)?))));
+        pings.extend(batch.iter().filter_map(|&(phone, _)| Some((phone, context.phones.send_ping(phone)?))));
         sleep(PING_BATCH_INTERVAL).await;
     }
     let wait_for_pongs = async {
-        for (_, pong) in &pongs {
-            _ = pong.clone().changed().await;
+        for (_, ping) in &pings {
+            _ = ping.pong_cell.clone().changed().await;
         }
     };
     _ = timeout(compute_pong_timeout(context), wait_for_pongs).await;
-    pongs.retain(|(_, pong)| pong.has_changed().unwrap_or(false));
-    pongs.iter().map(|(phone, pong)| (*phone, *pong.borrow())).collect()
+    let mut result = ProbeResult::default();
+    for (phone, ping) in pings {
+        match ping.pong_cell.has_changed() {
+            Ok(true) => _ = result.responders.insert(phone, *ping.pong_cell.borrow()),
+            Ok(false) => {
+                let (cell, silence_duration) = (context.phones.get_cell(phone), ping.sent_at.elapsed());
+                result.silent_phones.insert(phone, SilentPhone { cell, silence_duration });
+            }
+            // The connection has closed.
+            Err(_) => {}
+        }
+    }
+    result
 }
 
 fn list_replacements(config: &ClusterConfig, cell: CellId, moved_index: usize) -> impl Iterator<Item = usize> {
     config.list_phone_replicas(cell).map(|replica| usize::from(replica.0)).filter(move |&index| index != moved_index)
 }
 
+/// Returns a cell that needs the replica `moved_index`. `results` has one element for each replica.
+fn find_blocking_cell(
+    config: &ClusterConfig,
+    results: &[ProbeResult],
+    moved_index: usize,
+    has_open_request: impl Fn(PhoneId) -> bool,
+) -> Option<CellId> {
+    let dependent_phones = list_dependent_phones(config, results, moved_index);
+    find_dependent_cell(&results[moved_index].responders, &dependent_phones, &has_open_request)
+        .or_else(|| find_silent_cell(config, results, moved_index, &has_open_request))
+}
+
+/// Returns the cell of a silent phone of `moved_index` if no phone of that cell has answered a replacement, or if the
+/// phone has an open request and no connection to a replacement.
+fn find_silent_cell(
+    config: &ClusterConfig,
+    results: &[ProbeResult],
+    moved_index: usize,
+    has_open_request: impl Fn(PhoneId) -> bool,
+) -> Option<CellId> {
+    let answering_cells =
+        Vec::from_iter(results.iter().map(|result| FxHashSet::from_iter(result.responders.values().copied())));
+    results[moved_index].silent_phones.iter().find_map(|(phone, silent_phone)| {
+        let cell = silent_phone.cell.filter(|cell| cell.0 < config.venue.cell_count)?;
+        let reaches_replacement = list_replacements(config, cell, moved_index).any(|index| {
+            let ProbeResult { responders, silent_phones } = &results[index];
+            responders.contains_key(phone)
+                || (answering_cells[index].contains(&cell)
+                    && (silent_phones.contains_key(phone) || !has_open_request(*phone)))
+        });
+        (!reaches_replacement && silent_phone.silence_duration < SILENCE_TIMEOUT).then_some(cell)
+    })
+}
+
 /// Lists the phones that have answered `moved_index`, and no other replica of their cell.
-fn list_dependent_phones(config: &ClusterConfig, responders: &[Responders], moved_index: usize) -> Responders {
-    let mut phones = responders[moved_index].clone();
+fn list_dependent_phones(config: &ClusterConfig, results: &[ProbeResult], moved_index: usize) -> Responders {
+    let mut phones = results[moved_index].responders.clone();
     phones.retain(|phone, &mut cell| {
         cell.0 < config.venue.cell_count
-            && !list_replacements(config, cell, moved_index).any(|index| responders[index].contains_key(phone))
+            && !list_replacements(config, cell, moved_index).any(|index| results[index].responders.contains_key(phone))
     });
     phones
 }
@@ -142,11 +203,58 @@ mod tests {
         phone_ids: [Range<u64>; 3],
         requesting_phone: Option<u64>,
     ) -> bool {
+        let results = phone_ids.map(|ids| create_result(ids, 0..0, Duration::ZERO));
+        check_results(replicas_per_phone, results, requesting_phone)
+    }
+
+    fn create_result(responder_ids: Range<u64>, silent_ids: Range<u64>, silence_duration: Duration) -> ProbeResult {
+        let create_entry = |id| (PhoneId(id), SilentPhone { cell: Some(CellId(0)), silence_duration });
+        ProbeResult {
+            responders: responder_ids.map(|id| (PhoneId(id), CellId(0))).collect(),
+            silent_phones: silent_ids.map(create_entry).collect(),
+        }
+    }
+
+    /// Returns whether `results` permit the move of replica 1.
+    fn check_results(
+        replicas_per_phone: Option<usize>,
+        results: [ProbeResult; 3],
+        requesting_phone: Option<u64>,
+    ) -> bool {
         let topology = Topology::allocate_loopback(3, 1, 40).unwrap();
         let config = ClusterSetup::generate(VenueParameters::reference(50), topology).unwrap().config;
-        let responders = phone_ids.map(|ids| Responders::from_iter(ids.map(|id| (PhoneId(id), CellId(0)))));
-        let phones = list_dependent_phones(&ClusterConfig { replicas_per_phone, ..config }, &responders, 1);
-        find_dependent_cell(&responders[1], &phones, |phone| Some(phone.0) == requesting_phone).is_none()
+        let config = ClusterConfig { replicas_per_phone, ..config };
+        find_blocking_cell(&config, &results, 1, |phone| Some(phone.0) == requesting_phone).is_none()
+    }
+
+    /// journal/bug-move-ignores-paused-phones.md. Phones 0 to 7 are silent at replica 1.
+    #[test]
+    fn silent_phones_delay_a_move_until_the_timeout_unless_their_cell_answers_a_replacement() {
+        // Replica 0's responders and silent phones, the requesting phone, and whether the move is permitted at once.
+        let cases = [
+            (0..0, 0..0, None, false),
+            (0..0, 0..8, None, false),
+            (8..9, 0..0, None, true),
+            (8..9, 1..8, Some(0), false),
+            (8..9, 0..8, Some(0), true),
+            (0..1, 0..0, Some(0), true),
+        ];
+        for (index, (responder_ids, silent_ids, requesting_phone, is_permitted)) in cases.into_iter().enumerate() {
+            for (duration, expected) in [(PONG_TIMEOUT, is_permitted), (SILENCE_TIMEOUT, true)] {
+                // With 2 replicas per phone, replica 2 does not serve cell 0.
+                let results = [(responder_ids.clone(), silent_ids.clone()), (0..0, 0..8), (0..8, 0..0)]
+                    .map(|(responder_ids, silent_ids)| create_result(responder_ids, silent_ids, duration));
+                assert_eq!(check_results(Some(2), results, requesting_phone), expected, "case {index}, {duration:?}");
+            }
+        }
+    }
+
+    /// journal/bug-move-ignores-paused-phones.md. Phone 0 is suspended, and connected only to replica 1.
+    #[test]
+    #[should_panic(expected = "known bug: the move stops the only replica of an idle phone")]
+    fn only_replica_of_a_suspended_idle_phone_does_not_move() {
+        let results = [0..0, 0..1, 0..0].map(|silent_ids| create_result(1..8, silent_ids, PONG_TIMEOUT));
+        assert!(!check_results(None, results, None), "known bug: the move stops the only replica of an idle phone");
     }
 
     /// journal/bug-move-stops-only-reachable-replica.md

@@ -387,6 +387,22 @@ async fn replica_with_every_running_phone_is_a_replacement_for_a_move() {
     run_cluster_script(&[START_WITH_PARTITIONED_PHONE, script].concat()).await;
 }
 
+/// journal/bug-move-ignores-paused-phones.md
+#[tokio::test]
+async fn only_replica_of_a_suspended_cell_does_not_move() {
+    let script = r#"
+        wait_for_connections 0 1 0
+        # The download shows that replica 1 has the phone's status, which names its cell.
+        publish_clip goal; watch_clip goal --retry 20
+        kill -STOP $partitioned_pid
+        expect_error 'a phone to reach replica 0' xorcast config move replica 1 127.0.0.2 --timeout 4s
+        kill -KILL $partitioned_pid; wait $partitioned_pid || true
+        xorcast config move replica 1 127.0.0.2
+        wait ${pids[coordinator-1]}
+    "#;
+    run_cluster_script(&[START_WITH_PARTITIONED_PHONE, script].concat()).await;
+}
+
 /// Starts a second phone, whose request stays open because it reaches no origin.
 const OPEN_STALLED_REQUEST: &str = r#"
     watch_clip goal --retry 20
