@@ -9,6 +9,6 @@ With both origins stopped during that check, a truncated copy passed, and would 
 
 **Fix.** The comparison is omitted only if every origin answers that its copy is missing or damaged. Any other error fails the command.
 
-**Cost.** While one origin is down and the others have lost the clip, or if every copy fails in the middle of its download, a smaller file without an end mark needs a takedown first. The error says so.
+**Cost.** While one origin is down and the others have lost the clip, or if every copy fails in the middle of its download, a smaller file without an end mark needs a takedown first, unless [the manifest shows that it differs](bug-lost-clip-not-replaceable.md). The error says so.
 
 **Test.** `comparison_with_the_current_version_is_omitted_only_if_every_origin_lacks_it` (system) failed without the fix.

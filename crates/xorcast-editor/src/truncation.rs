@@ -1,14 +1,15 @@
 //! Signs of a truncation that a complete file can have too. They are a warning, unless a longer version would be lost.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, Read, Seek, SeekFrom};
 use std::path::PathBuf;
 use std::time::Duration;
 
 use tempfile::NamedTempFile;
 use xorcast_api::Clip;
+use xorcast_coding::get_stripe_range;
 use xorcast_origin_client::PublishError;
-use xorcast_proto::{Geometry, MediaType};
+use xorcast_proto::{Geometry, Manifest, MediaType};
 
 use crate::checked_clip::CheckedClip;
 use crate::media_file::MediaFile;
@@ -76,14 +77,22 @@ impl Editor {
 
     /// Refuses a `file` that is a prefix of `stored`. A rendition that no origin has must remain replaceable.
     async fn check_prefix(&self, file: &MediaFile, stored: &Clip) -> Result<(), DraftError> {
-        let classify_error = |cause: io::Error| match cause.get_ref().and_then(|cause| cause.downcast_ref()) {
-            Some(error) if PublishError::is_clip_lost(error) => Ok(false),
-            _ => Err(DraftError::Comparison { path: file.path.clone(), cause }),
+        if file.summary.media_type != stored.media_type || file.summary.size_bytes >= stored.size_bytes {
+            return Ok(());
+        }
+        let is_prefix = match self.is_prefix_of_stored(file, stored).await {
+            Ok(is_prefix) => is_prefix,
+            Err(cause) => {
+                let download_error = cause.get_ref().and_then(|cause| cause.downcast_ref());
+                if download_error.is_some_and(PublishError::is_clip_lost)
+                    || self.differs_from_manifest(file, stored).await
+                {
+                    return Ok(());
+                }
+                return Err(DraftError::Comparison { path: file.path.clone(), cause });
+            }
         };
-        if file.summary.media_type == stored.media_type
-            && file.summary.size_bytes < stored.size_bytes
-            && self.is_prefix_of_stored(file, stored).await.or_else(classify_error)?
-        {
+        if is_prefix {
             // The duration of opaque content is not read from the file.
             if stored.media_type == MediaType::Opaque {
                 return Err(DraftError::PrefixOfCurrent(file.path.clone()));
@@ -91,6 +100,13 @@ impl Editor {
             check_unmarked_end(file, file.summary.duration.unwrap_or_default(), stored)?;
         }
         Ok(())
+    }
+
+    /// Returns whether the manifest of `stored` proves that `file` is no prefix of it. That needs no origin.
+    async fn differs_from_manifest(&self, file: &MediaFile, stored: &Clip) -> bool {
+        let manifests = self.api.list_manifests(stored.content).await.unwrap_or_default();
+        let Some((_, signed)) = manifests.iter().find(|(content, _)| *content == stored.content) else { return false };
+        File::open(&file.path).and_then(|content| has_different_stripe(content, &signed.payload)).unwrap_or(false)
     }
 
     /// Downloads no more than the size of `file`, and only [`FIRST_COMPARISON_BYTES`] if those differ.
@@ -122,6 +138,30 @@ impl Editor {
     }
 }
 
+/// Returns whether `content` covers the file ranges of a stripe of `manifest`, and has other bytes there.
+fn has_different_stripe(mut content: impl Read + Seek, manifest: &Manifest) -> io::Result<bool> {
+    let size_bytes = content.seek(SeekFrom::End(0))?;
+    for segment in 0..manifest.list_segments().len() {
+        let (codeword, offset) = (manifest.extract_segment(segment), manifest.get_segment_range(segment).start);
+        for (stripe, expected_hash) in (0..).zip(&codeword.stripe_hashes) {
+            let range = get_stripe_range(&codeword, stripe);
+            let file_ranges = manifest.list_file_ranges(offset + range.start as u64..offset + range.end as u64);
+            if file_ranges.iter().any(|range| range.end > size_bytes) {
+                continue;
+            }
+            let mut hasher = blake3::Hasher::new();
+            for range in file_ranges {
+                content.seek(SeekFrom::Start(range.start))?;
+                hasher.update_reader(content.by_ref().take(range.end - range.start))?;
+            }
+            if hasher.finalize() != *expected_hash {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
+}
+
 /// Refuses a `file` with media for `duration` if `stored` is longer.
 fn check_unmarked_end(file: &MediaFile, duration: Duration, stored: &Clip) -> Result<(), DraftError> {
     let sign = TruncationSign::UnmarkedEnd(file.summary.media_type);
@@ -131,4 +171,37 @@ fn check_unmarked_end(file: &MediaFile, duration: Duration, stored: &Clip) -> Re
 /// Returns a container that marks its end, and can hold the codecs of a file of `media_type`.
 fn select_remux_type(media_type: MediaType) -> MediaType {
     if media_type == MediaType::MpegTs { MediaType::Mp4 } else { media_type }
+}
+
+#[cfg(test)]
+mod tests {
+    use xorcast_coding::build_manifest;
+
+    use super::*;
+
+    /// The clip has 4 stripes of 6,400 bytes.
+    fn create_clip() -> (Vec<u8>, Manifest) {
+        let mut clip = vec![0; 25_600];
+        fastrand::Rng::with_seed(1).fill(&mut clip);
+        let manifest = build_manifest(&clip, Geometry { symbol_bytes: 640, stripe_count: 4 }, None).unwrap();
+        (clip, manifest)
+    }
+
+    #[test]
+    fn manifest_distinguishes_a_prefix_from_a_file_with_another_stripe() {
+        let (mut clip, manifest) = create_clip();
+        for size_bytes in [0, 6_399, 6_400, 13_000, 25_599] {
+            assert!(!has_different_stripe(io::Cursor::new(&clip[..size_bytes]), &manifest).unwrap(), "{size_bytes}");
+        }
+        clip[12_799] ^= 1;
+        assert!(has_different_stripe(io::Cursor::new(&clip[..12_800]), &manifest).unwrap());
+    }
+
+    /// journal/bug-lost-clip-not-replaceable.md
+    #[test]
+    #[should_panic(expected = "known bug: a file shorter than one stripe cannot be compared")]
+    fn manifest_distinguishes_a_prefix_from_a_short_unrelated_file() {
+        let is_different = has_different_stripe(io::Cursor::new([7; 6_399]), &create_clip().1).unwrap();
+        assert!(is_different, "known bug: a file shorter than one stripe cannot be compared");
+    }
 }

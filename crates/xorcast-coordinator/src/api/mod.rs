@@ -87,7 +87,7 @@ fn build_router(context: Arc<Context>) -> Router {
         ("/v1/tokens/{token_id}", delete(tokens::revoke_token), Operate, Linearizable),
         ("/v1/config", get(configuration::get_config), View, Linearizable),
         ("/v1/config", put(configuration::set_config), Operate, Linearizable),
-        ("/v1/manifests", get(configuration::list_manifests), Operate, Linearizable),
+        ("/v1/manifests", get(configuration::list_manifests), Edit, Linearizable),
         ("/v1/manifests", patch(configuration::replace_signatures), Operate, Linearizable),
         ("/v1/backup", get(operations::create_backup), Export, Linearizable),
         ("/v1/origin-policy", get(status::get_origin_policy), View, CaughtUp),

@@ -432,6 +432,37 @@ async fn comparison_with_the_current_version_is_omitted_only_if_every_origin_lac
     editor.run_line("publish goal.mpg").await.map(drop)
 }
 
+/// journal/bug-lost-clip-not-replaceable.md
+#[tokio::test]
+async fn only_an_unrelated_file_passes_the_comparison_while_no_origin_sends_the_current_version() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let mut editor = Editor::start().await?;
+    editor.create_video("goal.mkv", 12, "-g 25 -live 1")?;
+    editor.run_line("publish goal.mkv").await?;
+    let content = fs::read(editor.get_path("goal.mkv"))?;
+    for directory in ["truncated", "unrelated"] {
+        fs::create_dir(editor.get_path(directory))?;
+    }
+    // A cut before a Cluster element is undetectable without the comparison.
+    let cluster_offset = content[..content.len() * 3 / 4].windows(4).rposition(|id| id == b"\x1f\x43\xb6\x75");
+    fs::write(editor.get_path("truncated/goal.mkv"), &content[..cluster_offset.unwrap()])?;
+    editor.create_video("unrelated/goal.mkv", 8, "-vf vflip -g 25 -live 1")?;
+    assert!(fs::metadata(editor.get_path("unrelated/goal.mkv"))?.len() < content.len() as u64);
+    let setup = &editor.cluster.setup;
+    let library = xorcast_editor::Editor::new(&setup.config, &setup.issue_token(xorcast_net::Scope::Editor))?;
+    for origin in editor.cluster.list_nodes(ProcessKind::Origin) {
+        editor.cluster.kill_node(origin).await;
+    }
+    let check_file = async |path| -> Result<()> {
+        let drafts = select_new_clips(&[editor.get_path(path)], &Default::default())?.drafts;
+        Ok(library.check_drafts(drafts, false).await.map(drop)?)
+    };
+    let (truncated, unrelated) = tokio::join!(check_file("truncated/goal.mkv"), check_file("unrelated/goal.mkv"));
+    let message = truncated.unwrap_err().to_string();
+    assert!(message.contains("cannot be compared with the current version"), "{message}");
+    unrelated
+}
+
 /// The current version's 8 MB take over 2 minutes under the cap.
 #[tokio::test]
 async fn unrelated_program_stream_replaces_a_version_without_its_download() -> Result<()> {
