@@ -2,10 +2,16 @@
 
 State: open
 
-An independent model tester (operator) found it on real processes. A restore during a partly installed key rotation forms no cluster, and `status` calls running replicas down. Install the new `cluster.toml` and secrets on all of them.
+An independent model tester (operator) found it on real processes. After `keys rotate` and its installation on replica 0 only, a restore formed no cluster, and `status` called the running replicas 1 and 2 down.
 
-**Cause.** The other replicas knew the new authority only from their removed data directories.
+**Cause.** They knew the new authority only from their removed data directories, and so rejected the certificate of replica 0.
 
-**Attempts.** None, for lack of time.
+**Partial fix.** A replica without a committed configuration that sees no ready replica surveys the replicas with the authority and addresses of an origin's rotation. It then takes a replica's revision, as it does without a rotation.
 
-**Test.** None in the repository.
+**Rejected.** Taking the origin's revision itself could apply settings that a merge must [defer](deferred-merge.md).
+
+**Cost.** Such a replica relies on an origin for the new authority, as `xorcast restore` does.
+
+**Remainder.** If every origin is down or has the new certificate, those replicas can authenticate no server that knows the new authority. They need the current `cluster.toml`, as the restore procedure and `status` say. A fix would need the previous authority's signature on the new one.
+
+**Tests.** `restore_during_a_partly_installed_rotation_forms_a_cluster` (system) failed without the fix. `restore_during_a_partly_installed_rotation_forms_a_cluster_without_the_origins` is expected to fail, after it has checked the remedy.

@@ -89,7 +89,8 @@ impl Problem {
         Self {
             summary: format!("Replica {replica} is down or cut off"),
             remedy: format!(
-                "Check its machine, network and log, and start it: `xorcast coordinator --index {replica}`"
+                "Check its machine, network and log, and start it: `xorcast coordinator --index {replica}`. \
+                 If it runs with a `cluster.toml` from before `xorcast keys rotate`, restart it with the current one"
             ),
         }
     }

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use xorcast_control::{Command, StoredConfig};
 use xorcast_net::{
-    ClusterConfig, ConfigError, MAX_CLOCK_OFFSET_S, MIN_REDUNDANT_REPLICA_COUNT, NodeSample, ServerId, ServerRole,
-    Surveyor, get_timestamp, measure_system_clock_offset, wait_for_restart_turn,
+    ClusterConfig, ClusterSampler, ConfigError, MAX_CLOCK_OFFSET_S, MIN_REDUNDANT_REPLICA_COUNT, NodeSample, ServerId,
+    ServerRole, Surveyor, get_timestamp, measure_system_clock_offset, wait_for_restart_turn,
 };
 
 use crate::admission_pause::control_admission;
@@ -76,7 +76,11 @@ async fn follow_configs(context: &Context, data_directory: PathBuf) -> Result<()
         let surveyed_config = surveys.borrow().find_later_config(&current);
         let surveyed_config = surveyed_config.or_else(|| context.peers.find_later_config(&current));
         let surveyed_config = surveyed_config.or_else(|| find_lost_config(context, &current));
-        let Some(next) = context.find_later_committed_config()?.map(Arc::new).or(surveyed_config) else {
+        let next = match context.find_later_committed_config()?.map(Arc::new).or(surveyed_config) {
+            None => fetch_rotated_config(context, &current).await,
+            next => next,
+        };
+        let Some(next) = next else {
             propose_missing_config(context, &current);
             continue;
         };
@@ -113,6 +117,19 @@ fn find_lost_config(context: &Context, current: &ClusterConfig) -> Option<Arc<Cl
     };
     // If the origin's revision lacks changes of `current`, the merge of its memory commits a successor of both.
     (merge_lost_config(context, current, &config, scope)? == *config).then_some(config)
+}
+
+/// A replica with a new data directory can lack the authority of a rotation, which has signed the other replicas'
+/// certificates. An origin's revision supplies that for one survey. The result is still a replica's revision, because an
+/// origin's can have settings that a merge must defer.
+async fn fetch_rotated_config(context: &Context, current: &ClusterConfig) -> Option<Arc<ClusterConfig>> {
+    let has_config = context.venue.read_state().get_config().revision > 0;
+    if has_config || context.replica_view.borrow().is_ready || context.replica_survey.borrow().has_ready_server() {
+        return None;
+    }
+    let rotated = context.origin_survey.lock().find_later_config(current);
+    let sampler = ClusterSampler::new(&*rotated.filter(|rotated| current.trust.can_rotate_to(&rotated.trust))?).ok()?;
+    sampler.fetch_survey().await.replicas.find_later_config(current)
 }
 
 /// After a restore, the replicated state can lack the configuration that the nodes have.

@@ -56,6 +56,36 @@ async fn repeated_restore_reuses_no_identifier_and_phones_follow_the_catalog() {
     .await;
 }
 
+/// Only replica 0 has the files of a rotation. The others know its authority from their data directories.
+const BACK_UP_DURING_ROTATION: &str = r#"
+    publish_clip goal; xorcast keys rotate; xorcast backup venue.backup
+    kill_replicas 0; install_files coordinator-0; start_replicas 0
+"#;
+
+/// journal/bug-restore-during-rotation.md
+#[tokio::test]
+async fn restore_during_a_partly_installed_rotation_forms_a_cluster() {
+    let script = "restore_cluster 0 venue.backup; wait_for_servers; confirm_restore live; check_catalogs goal";
+    run_restore_script(&[BACK_UP_DURING_ROTATION, script].concat()).await;
+}
+
+/// journal/bug-restore-during-rotation.md. It fails only after the manual's remedy has worked.
+#[tokio::test]
+#[should_panic(expected = "known bug: replica 1 lacks the new authority (status 124)")]
+async fn restore_during_a_partly_installed_rotation_forms_a_cluster_without_the_origins() {
+    let script = r#"
+        for index in 0 1; do stop_process ${pids[origin-$index]}; done
+        restore_cluster 0 venue.backup
+        status=0
+        timeout 3 bash -c "until xorcast status | grep -E '^1 .*(follower|leader)'; do sleep 0.2; done" || status=$?
+        kill_replicas 1 2
+        for index in 1 2; do cp cluster.toml hosts/coordinator-$index; done
+        start_replicas 1 2; confirm_restore live; check_catalogs goal
+        (( status == 0 )) || { echo "known bug: replica 1 lacks the new authority (status $status)"; false; }
+    "#;
+    run_restore_script(&[BACK_UP_DURING_ROTATION, script].concat()).await;
+}
+
 /// Only the phone with the highest role returns, so the lowest free role is another.
 #[tokio::test]
 async fn phone_that_enrolled_after_the_backup_keeps_and_reports_its_pieces() {
