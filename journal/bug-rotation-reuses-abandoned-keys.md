@@ -10,6 +10,6 @@ They were in every copy of the directory made since, and their operator's and ed
 **Fix.** If uncommitted keys are older than 10 minutes, the command writes the unchanged configuration, which [supersedes any delayed request](delayed-writes.md), and then generates new ones.
 No key's safety depends on that age. Deleting the keys at a refusal was rejected without being built: an earlier attempt of the refused request can still commit.
 
-**Cost.** One more write in that case. Like any unchanged write, it discards [deferred settings](deferred-merge.md). The age is a file's modification time, which a plain `cp` resets.
+**Cost.** One more write in that case. It [keeps deferred settings](bug-repeated-rotation-drops-lost-settings.md). The age is a file's modification time, which a plain `cp` resets.
 
 **Test.** `operations::repeated_commands::rotation_replaces_the_keys_of_an_abandoned_attempt` (system) failed without the fix.

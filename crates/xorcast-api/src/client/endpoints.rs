@@ -226,6 +226,12 @@ impl ApiClient {
         self.put_config("/v1/config?is_exclusive=true", text).await
     }
 
+    /// Makes every delayed change of the configuration fail, and keeps a merge's deferred settings.
+    /// Fails with status 409 if a change has replaced `committed_text`.
+    pub async fn supersede_config_changes(&self, committed_text: String) -> Result<u64, ApiError> {
+        self.put_config("/v1/config?keeps_deferred_settings=true", committed_text).await
+    }
+
     async fn put_config(&self, path: &str, text: String) -> Result<u64, ApiError> {
         Ok(self.send_with_failover(Method::PUT, path, |request| request.body(text.clone())).await?.json().await?)
     }

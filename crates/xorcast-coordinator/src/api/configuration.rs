@@ -53,6 +53,9 @@ pub struct ChangeQuery {
     /// The request fails if another has committed the same configuration.
     #[serde(default)]
     is_exclusive: bool,
+    /// An unchanged configuration only supersedes delayed requests, and does not confirm the settings of a merge.
+    #[serde(default)]
+    keeps_deferred_settings: bool,
 }
 
 /// The new revision must follow the committed one, so that of two concurrent changes only one succeeds.
@@ -68,7 +71,11 @@ pub async fn set_config(
     next.settings_revision = current.settings_revision;
     if committer.is_repeated() && (ClusterConfig { revision: current.revision, ..next.clone() }) == *current {
         return Ok(Json(current.revision));
-    } else if next == *current && !query.is_exclusive && may_have_deferred_settings(&context, &current) {
+    } else if next == *current
+        && !query.is_exclusive
+        && !query.keeps_deferred_settings
+        && may_have_deferred_settings(&context, &current)
+    {
         // The operator confirms the present settings, which only a new revision ranks above the deferred ones.
         next.revision += 1;
     }

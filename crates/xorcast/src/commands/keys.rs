@@ -45,9 +45,7 @@ pub fn run(Arguments { api, wait, action }: Arguments) -> anyhow::Result<()> {
         let mut change = load_change(&api, &wait).await?;
         change.check_unedited()?;
         if matches!(action, Action::Rotate { .. }) {
-            if discard_abandoned_keys(&change, &api.config).await? {
-                change = load_change(&api, &wait).await?;
-            }
+            discard_abandoned_keys(&change, &api.config).await?;
         } else {
             PendingKeys::new(&api.config).install_if_trusted(&change.committed.trust)?;
         }
@@ -93,8 +91,8 @@ fn reissue_certificates(change: &ConfigChange, config_path: &Path) -> anyhow::Re
     Ok((setup.config, format!("Wrote new certificates. {INSTALL_STEP}")))
 }
 
-/// Removes pending keys that are too old for reuse, once no request can commit them. Returns whether it has.
-async fn discard_abandoned_keys(change: &ConfigChange<'_>, config_path: &Path) -> anyhow::Result<bool> {
+/// Removes pending keys that are too old for reuse, once no request can commit them.
+async fn discard_abandoned_keys(change: &ConfigChange<'_>, config_path: &Path) -> anyhow::Result<()> {
     let pending_keys = PendingKeys::new(config_path);
     if let Some(pending) = pending_keys.load_setup()?
         && pending.config.trust != change.committed.trust
@@ -102,11 +100,10 @@ async fn discard_abandoned_keys(change: &ConfigChange<'_>, config_path: &Path) -
         && !pending_keys.is_recent()?
     {
         // An unchanged write supersedes a delayed request with these keys, and fails if that has committed.
-        change.client.set_config(change.committed.to_toml()).await?;
+        change.client.supersede_config_changes(change.committed.to_toml()).await?;
         pending_keys.remove_directory()?;
-        return Ok(true);
     }
-    Ok(false)
+    Ok(())
 }
 
 async fn rotate_keys(
