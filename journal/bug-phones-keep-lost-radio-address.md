@@ -1,11 +1,15 @@
 # Phones keep a radio's address that a restore has lost
 
-State: open
+State: fixed
 
 A model developer found this remainder of [an earlier bug](bug-phones-keep-lost-revision.md). If a restore loses a radio's move, and the radio starts at the backup's address, phones that knew the move have no radio until the next change of the configuration.
 
 **Cause.** Phones keep the lost revision's radios, because a radio that survived the restore still runs there.
 
-**Options.** No fix was built. Taking the backup's address would disconnect phones from a surviving radio. A phone would have to store and try both.
+**Fix.** While its revision is lost, a phone without a radio tries its own address and the restored cluster's in turn. Replicas repeat the second on each connection, so nothing new is stored.
 
-**Test.** `phone_finds_a_radio_at_the_address_of_the_backup` (system) is expected to fail.
+**Rejected.** Taking only the backup's address would disconnect phones from a surviving radio.
+
+**Cost.** Such a phone can need one more attempt to reconnect.
+
+**Test.** `phone_finds_a_radio_at_the_address_of_the_backup` (system) failed without the fix.

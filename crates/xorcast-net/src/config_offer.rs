@@ -3,7 +3,7 @@
 //! A restore can lose the revision that a phone runs. The phone then takes the cluster's settings under its own revision
 //! number, so that no revision between the two replaces the radios, which follow only later revisions themselves.
 
-use crate::{ClusterConfig, ConfigError, TrustAnchors};
+use crate::{ClusterConfig, ConfigError, RadioConfig, TrustAnchors};
 
 /// Begins the first line of an offer, which TOML ignores.
 const LOSS_PREFIX: &str = "# A restore has lost any later revision below ";
@@ -14,6 +14,17 @@ impl ClusterConfig {
         lost_revision_end.map(|end| format!("{LOSS_PREFIX}{end}\n")).unwrap_or_default() + &self.to_toml()
     }
 
+    fn is_declared_lost(&self, offered: &Self, text: &str) -> bool {
+        let lost_revision_end = text.lines().next().and_then(|line| line.strip_prefix(LOSS_PREFIX)?.parse().ok());
+        (offered.revision + 1..lost_revision_end.unwrap_or(0)).contains(&self.revision)
+    }
+
+    /// Returns the radios of the offer `text` if it declares this revision lost. A radio can run at either address.
+    pub fn find_restored_radios(&self, text: &str) -> Option<Vec<RadioConfig>> {
+        let offered = text.starts_with(LOSS_PREFIX).then(|| Self::parse(text))?.ok()?;
+        (self.is_declared_lost(&offered, text) && self.check_fixed_settings(&offered).is_ok()).then_some(offered.radios)
+    }
+
     /// Returns what a phone with this configuration runs after a replica has offered `text`.
     pub fn apply_offer(&self, text: &str) -> Result<Self, ConfigError> {
         let mut offered = Self::parse(text)?;
@@ -21,8 +32,7 @@ impl ClusterConfig {
         if offered.get_settings_revision() <= self.get_settings_revision() {
             offered.venue.typical_quota_bytes = offered.venue.typical_quota_bytes.max(self.venue.typical_quota_bytes);
         }
-        let lost_revision_end = text.lines().next().and_then(|line| line.strip_prefix(LOSS_PREFIX)?.parse().ok());
-        let is_lost = (offered.revision + 1..lost_revision_end.unwrap_or(0)).contains(&self.revision);
+        let is_lost = self.is_declared_lost(&offered, text);
         let is_recovered = offered.revision == self.revision && self.settings_revision.is_some();
         Ok(if self.check_fixed_settings(&offered).is_err() {
             self.clone()

@@ -27,18 +27,31 @@ impl Radio {
     /// Connects in the background, and again after a failure or a move to a cell of another server.
     /// The phone is in `default_cell` unless an operator has set its cell. Requires a Tokio runtime.
     pub fn connect_to_bus(config: &ClusterConfig, token: Token, default_cell: CellId) -> Result<Self, ConfigError> {
+        Self::connect_with_fallback(config, token, default_cell, |_| None)
+    }
+
+    /// Like [`Self::connect_to_bus`], but failed attempts alternate with the server that `find_fallback` has for the cell.
+    pub fn connect_with_fallback(
+        config: &ClusterConfig,
+        token: Token,
+        default_cell: CellId,
+        find_fallback: impl Fn(CellId) -> Option<RadioConfig> + Send + Sync + 'static,
+    ) -> Result<Self, ConfigError> {
         let (servers, connector) = (config.radios.clone(), Connector::for_radio(config, token)?);
         Ok(Self::spawn(async move |commands, events| {
             let backoff = Backoff::new(get_timestamp(), RETRY_DELAYS);
             let mut client = BusClient { commands: &commands, events, cell: default_cell, has_link: false, backoff };
-            let mut is_outage_logged = false;
+            let (mut is_outage_logged, mut uses_fallback) = (false, false);
             // Any server knows the phone's cell, so the first one stands in for a cell that has none.
             let find_server = |cell: CellId| servers.iter().find(|server| server.cells.contains(&cell.0));
             while let Some(server) = find_server(client.cell).or(servers.first()) {
+                let fallback = uses_fallback.then(|| find_fallback(client.cell)).flatten();
+                let server = fallback.as_ref().unwrap_or(server);
                 let Err(error) = client.run_connection(server, &connector, default_cell).await else {
                     tokio::time::sleep(REDIRECT_DELAY).await;
                     continue;
                 };
+                uses_fallback = fallback.is_none();
                 if std::mem::take(&mut client.has_link) {
                     is_outage_logged = false;
                     let _ = client.events.send(EventBatch::from_event(RadioEvent::Cell(None))).await;

@@ -69,6 +69,8 @@ pub(crate) struct Driver {
     /// Notified when a replica that the phone could not reach is needed, or has probably returned.
     connection_retries: watch::Sender<()>,
     credentials: watch::Sender<Arc<Credentials>>,
+    /// A revision of the phone that a restore has lost, and the restored cluster's radios. Each connection repeats them.
+    restored_radios: watch::Sender<(u64, Vec<xorcast_net::RadioConfig>)>,
     /// The token that the app has last supplied. `credentials` can have its renewal.
     app_token: Mutex<xorcast_net::Token>,
     runtime: tokio::runtime::Handle,
@@ -140,6 +142,7 @@ impl Driver {
             consent_used: Notify::new(),
             network_changes: watch::Sender::default(),
             connection_retries: watch::Sender::default(),
+            restored_radios: watch::Sender::default(),
             credentials: watch::Sender::new(credentials.clone()),
             app_token,
             runtime: tokio::runtime::Handle::current(),

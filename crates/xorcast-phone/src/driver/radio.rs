@@ -29,7 +29,12 @@ impl Driver {
         Ok(match options.radio {
             RadioBackEnd::None => None,
             RadioBackEnd::Bus => {
-                let radio = Radio::connect_to_bus(cluster, token.clone(), options.ticket_cell);
+                let (revision, restored_radios) = (cluster.revision, self.restored_radios.subscribe());
+                let find_fallback = move |cell: xorcast_proto::CellId| {
+                    let (lost_revision, radios) = &*restored_radios.borrow();
+                    radios.iter().find(|radio| *lost_revision == revision && radio.cells.contains(&cell.0)).cloned()
+                };
+                let radio = Radio::connect_with_fallback(cluster, token.clone(), options.ticket_cell, find_fallback);
                 Some(radio.map_err(io::Error::other)?)
             }
             RadioBackEnd::Multicast { group, interface } => {

@@ -421,7 +421,6 @@ async fn phone_drops_the_move_of_an_origin_that_a_restore_has_lost() {
 /// See journal/bug-phones-keep-lost-radio-address.md.
 #[cfg(target_os = "linux")]
 #[tokio::test]
-#[should_panic(expected = "known bug: a phone keeps the lost address of a radio (status 124)")]
 async fn phone_finds_a_radio_at_the_address_of_the_backup() {
     run_restore_script(
         r#"
@@ -435,7 +434,7 @@ async fn phone_finds_a_radio_at_the_address_of_the_backup() {
         xorcast token issue phone --phone-id 2 > new.token
         phone=new start_phone --config hosts/app/cluster.toml; wait_until "grep 'has_radio.:true' new.events"
         timeout 5 bash -c "until grep has_radio phone.events | tail -1 | grep 'has_radio.:true'; do sleep 0.2; done" ||
-            { echo "known bug: a phone keeps the lost address of a radio (status $?)"; false; }
+            { echo "a phone keeps the lost address of a radio (status $?)"; false; }
         "#,
     )
     .await;
