@@ -12,4 +12,4 @@ A model developer found this remainder of [an earlier bug](bug-phones-keep-lost-
 
 **Cost.** Such a phone can need one more attempt to reconnect.
 
-**Test.** `phone_finds_a_radio_at_the_address_of_the_backup` (system) failed without the fix.
+**Test.** `phone_finds_a_radio_at_the_address_of_the_backup` (system) failed without the fix. `phone_finds_the_radio_of_the_backup_after_two_lost_revisions` failed with its first version, which used the revision with which the phone had opened its radio.

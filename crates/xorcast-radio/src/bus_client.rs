@@ -51,7 +51,7 @@ impl Radio {
                     tokio::time::sleep(REDIRECT_DELAY).await;
                     continue;
                 };
-                uses_fallback = fallback.is_none();
+                uses_fallback = fallback.is_none() && find_fallback(client.cell).is_some();
                 if std::mem::take(&mut client.has_link) {
                     is_outage_logged = false;
                     let _ = client.events.send(EventBatch::from_event(RadioEvent::Cell(None))).await;
@@ -59,7 +59,9 @@ impl Radio {
                 if !std::mem::replace(&mut is_outage_logged, true) {
                     tracing::warn!(address = %server.address, %error, "no connection to the radio");
                 }
-                tokio::time::sleep(client.backoff.draw_delay(get_timestamp())).await;
+                if !uses_fallback {
+                    tokio::time::sleep(client.backoff.draw_delay(get_timestamp())).await;
+                }
             }
         }))
     }

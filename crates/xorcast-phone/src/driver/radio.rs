@@ -29,8 +29,10 @@ impl Driver {
         Ok(match options.radio {
             RadioBackEnd::None => None,
             RadioBackEnd::Bus => {
-                let (revision, restored_radios) = (cluster.revision, self.restored_radios.subscribe());
+                let (credentials, restored_radios) = (self.credentials.subscribe(), self.restored_radios.subscribe());
                 let find_fallback = move |cell: xorcast_proto::CellId| {
+                    // A revision with the same radios does not reopen the radio.
+                    let revision = credentials.borrow().cluster.revision;
                     let (lost_revision, radios) = &*restored_radios.borrow();
                     radios.iter().find(|radio| *lost_revision == revision && radio.cells.contains(&cell.0)).cloned()
                 };

@@ -439,3 +439,24 @@ async fn phone_finds_a_radio_at_the_address_of_the_backup() {
     )
     .await;
 }
+
+/// journal/bug-phones-keep-lost-radio-address.md. The second lost revision does not reopen the phone's radio.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn phone_finds_the_radio_of_the_backup_after_two_lost_revisions() {
+    run_restore_script(
+        r#"
+        publish_clip goal; xorcast backup venue.backup
+        xorcast token issue phone --phone-id 1 > phone.token
+        start_phone --config hosts/app/cluster.toml; wait_until "grep 'has_radio.:true' phone.events"
+        stop_process ${pids[radio-0]}; xorcast config move radio 0 127.0.0.2
+        wait_until "grep -x 'revision = 1' phone/latest-cluster.toml"
+        xorcast config set origin_mbit_s=20000; wait_until "grep -x 'revision = 2' phone/latest-cluster.toml"
+        wait_until "grep has_radio phone.events | tail -1 | grep 'has_radio.:false'"
+        for index in 0 1; do stop_process ${pids[origin-$index]}; done
+        restore_cluster 0 venue.backup; start_server radio-0; confirm_restore placement
+        wait_until "grep has_radio phone.events | tail -1 | grep 'has_radio.:true'"
+        "#,
+    )
+    .await;
+}
