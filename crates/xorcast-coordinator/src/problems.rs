@@ -134,8 +134,8 @@ fn list_unapplied_changes(origins: &Survey, config: &ClusterConfig) -> Vec<Probl
                 sample.report.unapplied_changes.join(", ")
             ),
             remedy:
-                "Keep the origins running: the cluster applies these changes after the match. Any `xorcast config` or \
-                     `xorcast keys` command that writes before then discards them"
+                "Keep the origins running: the cluster applies these changes after the match. Any `xorcast config` \
+                     command that writes before then discards them"
                     .to_owned(),
         })
         .collect()
