@@ -22,5 +22,6 @@ mod requests;
 mod restoration;
 mod stored_format;
 mod suspensions;
+mod token_renewal;
 mod venue;
 mod withdrawn_credentials;
