@@ -25,7 +25,7 @@ follows its upload.
 | The leader was paused or isolated, or has just started | Silence counts only after 2.5 s of running with a majority. The first guess was 1.5 s, but a report on a dead connection takes 2 s to time out |
 | Only recovery pieces are damaged | The file is verified again, and the report clears |
 
-An origin without the lease and without a majority cannot send, so it does not report.
+An origin without the lease and without a majority cannot send, so it does not report. [Replicas that are not ready count](bug-wrong-clock-keeps-stale-origin-health.md), because they vote.
 
 ## Finding damage
 

@@ -11,6 +11,7 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_rustls::server::TlsStream;
+use xorcast_proto::Timestamp;
 use xorcast_proto::wire::PROTOCOL_VERSION;
 
 use crate::{
@@ -116,10 +117,19 @@ impl axum::serve::Listener for HttpsListener {
 
 /// Verifies the bearer token in `headers`. The caller checks its scope and revocation.
 pub fn authenticate_request(headers: &HeaderMap, config: &ClusterConfig) -> Result<Claims, TokenError> {
+    authenticate_request_at(headers, config, get_timestamp())
+}
+
+/// Like [`authenticate_request`], but checks the expiry against `now`.
+pub fn authenticate_request_at(
+    headers: &HeaderMap,
+    config: &ClusterConfig,
+    now: Timestamp,
+) -> Result<Claims, TokenError> {
     let value = headers.get(header::AUTHORIZATION).ok_or(TokenError::Missing)?;
     match value.to_str().ok().and_then(|text| text.split_once(' ')) {
         Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => {
-            Token::from(token).verify(&config.trust.token_key, get_timestamp())
+            Token::from(token).verify(&config.trust.token_key, now)
         }
         _ => Err(TokenError::Malformed),
     }

@@ -21,7 +21,7 @@ use crate::state_file::StateFile;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A replica's answer counts toward the majority for this long after the request.
-const POLICY_LIFETIME: Duration = Duration::from_secs(3);
+pub const POLICY_LIFETIME: Duration = Duration::from_secs(3);
 /// One token ID per line, within the data directory.
 const REVOCATIONS_FILE: &str = "revoked-tokens";
 

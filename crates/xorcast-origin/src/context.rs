@@ -13,6 +13,7 @@ use crate::memory::CatalogMemory;
 use crate::metrics::Metrics;
 use crate::pacer::PacerHandle;
 use crate::surveyor::Surveyor;
+use crate::voter_probes::VoterProbes;
 
 pub struct Context {
     pub config: Arc<ClusterConfig>,
@@ -22,6 +23,7 @@ pub struct Context {
     pub collector: GarbageCollector,
     pub memory: Arc<CatalogMemory>,
     pub surveyor: Surveyor,
+    pub voter_probes: VoterProbes,
     pub disk_monitor: DiskMonitor,
     pub pacer: PacerHandle,
     /// Upper bound on the bytes that this origin sends to open a fetch connection.

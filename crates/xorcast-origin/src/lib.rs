@@ -35,6 +35,7 @@ mod survey;
 mod surveyor;
 mod upload;
 mod verification_mark;
+mod voter_probes;
 
 pub use server::{DEFAULT_RETENTION, OriginOptions, OriginServer, StartError};
 pub use store_error::{Damage, StoreError};

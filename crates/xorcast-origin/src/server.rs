@@ -31,6 +31,7 @@ use crate::store_error::StoreError;
 use crate::survey::{follow_catalog, report_to_replica, survey_store};
 use crate::surveyor::Surveyor;
 use crate::verification_mark::{read_mark, store_marks};
+use crate::voter_probes::VoterProbes;
 use crate::{fetch, http};
 
 pub const DEFAULT_RETENTION: Duration = Duration::from_hours(24);
@@ -135,6 +136,7 @@ impl OriginServer {
         let context = Arc::new(Context {
             handshake_bytes: HANDSHAKE_OVERHEAD_BYTES + secrets.tls.certificate.len() as u64 * 3 / 4,
             signing_key: secrets.signing_key,
+            voter_probes: VoterProbes::new(base_urls.len()),
             disk_monitor: DiskMonitor::default(),
             collector: GarbageCollector::new(retention, memory.clone()),
             memory,
@@ -146,10 +148,11 @@ impl OriginServer {
             metrics,
         });
         tasks.spawn(pacer.run());
-        for base_url in &base_urls {
+        for (replica_index, base_url) in base_urls.iter().enumerate() {
             tasks.spawn(report_to_replica(
                 context.clone(),
                 origin_index as u8,
+                replica_index,
                 create_api_client(vec![base_url.clone()]),
             ));
         }

@@ -102,13 +102,15 @@ fn inspect_files(Library { store, inventory, .. }: &Library, catalog: Arc<[Origi
 /// Reports to one replica forever. `api` has only that replica's address.
 ///
 /// An origin that has neither the cap lease nor the majority that could give it the lease cannot serve, and is silent.
-pub async fn report_to_replica(context: Arc<Context>, origin_index: u8, api: ApiClient) {
-    let (Context { surveyor, access, metrics, .. }, mut next_content) = (&*context, None);
+pub async fn report_to_replica(context: Arc<Context>, origin_index: u8, replica_index: usize, api: ApiClient) {
+    let (Context { surveyor, access, metrics, voter_probes, .. }, mut next_content) = (&*context, None);
     let mut ticks = tokio::time::interval(ORIGIN_REPORT_INTERVAL);
     ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     loop {
         ticks.tick().await;
-        let can_serve = metrics.holds_lease.get() == 1 || access.get_phase().is_some();
+        let can_serve = metrics.holds_lease.get() == 1
+            || access.get_phase().is_some()
+            || voter_probes.probe_majority(replica_index, &api).await;
         let Some(survey) = surveyor.get_survey().filter(|_| can_serve) else { continue };
         let missing_contents =
             survey.missing.iter().map(|clip| clip.content).chain(survey.suspect_contents.iter().copied()).collect();

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, StatusCode};
@@ -9,14 +10,15 @@ use axum::middleware::Next;
 use axum::response::Response;
 use xorcast_api::Problem;
 use xorcast_control::{Command, WriteConditions};
-use xorcast_net::{Claims, Scope, TokenError, authenticate_request, get_timestamp};
+use xorcast_net::{Claims, Scope, TokenError, authenticate_request_at, get_timestamp};
+use xorcast_proto::Timestamp;
 
 use super::audit::run_audited_request;
 use super::body::receive_body;
 use super::error::HttpError;
 use super::handler::wait_for_commit;
 use super::restoration::require_origin_memories;
-use crate::context::Context;
+use crate::context::{ClockState, Context};
 use crate::problems::{describe_awaited_origin, describe_unconfirmed_restore};
 use crate::restore::needs_origin_check;
 
@@ -119,16 +121,26 @@ async fn end_origin_wait(context: &Context, claims: &Claims) -> Result<(), HttpE
 /// Uses the committed keys, although the replica may not have restarted with them yet.
 fn authenticate_token(context: &Context, headers: &HeaderMap) -> Result<Claims, HttpError> {
     let config = context.get_committed_config().map_err(HttpError::for_unavailable_service)?;
-    let result = match config.trust.token_key == context.config.trust.token_key {
+    let is_clock_wrong = context.clock_state.borrow().is_wrong();
+    let result = match config.trust.token_key == context.config.trust.token_key && !is_clock_wrong {
         true => context.verified_tokens.authenticate_request(headers, &context.config),
-        false => authenticate_request(headers, &config),
+        false => authenticate_request_at(headers, &config, get_expiry_check_time(context)),
     };
     let claims = result.map_err(|error| convert_token_error(context, error))?;
     check_validity(context, &claims).map(|()| claims)
 }
 
+/// Returns the reference clock's time if this replica's is ahead of it. The replica still votes on the cap lease then,
+/// so it must not take the origins' token for expired.
+fn get_expiry_check_time(context: &Context) -> Timestamp {
+    match *context.clock_state.borrow() {
+        ClockState::Wrong { offset_s } if offset_s > 0.0 => get_timestamp() - Duration::from_secs_f64(offset_s),
+        _ => get_timestamp(),
+    }
+}
+
 fn check_validity(context: &Context, claims: &Claims) -> Result<(), HttpError> {
-    if get_timestamp() >= claims.expires_at {
+    if get_expiry_check_time(context) >= claims.expires_at {
         return Err(convert_token_error(context, TokenError::Expired));
     }
     Ok(context.check_revocation(claims)?)

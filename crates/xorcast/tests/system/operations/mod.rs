@@ -347,6 +347,27 @@ async fn wrong_clocks_are_named_and_corrected_ones_recover() {
     run_cluster_script(&format!("{CLOCK_FUNCTIONS}{script}")).await;
 }
 
+/// journal/bug-wrong-clock-keeps-stale-origin-health.md
+///
+/// Origin 1 lacks the cap lease, and only one replica serves it the policy. By the wrong clock, its token has expired.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn standby_origin_counts_as_running_with_one_replica_down_and_one_wrong_clock() {
+    let script = r#"
+        start_cluster
+        stop_process ${origin_pids[1]}; stop_process ${replica_pids[2]}
+        wait_for_status 'Origins: +1 of 2'
+        run_with_offset replica-2 630000000 start_replica 2
+        wait_for_status 'Problem: The clock of replica 2 is .* ahead'
+        wait_until "curl -fsS --cacert ca.pem ${replica_urls[2]}/v1/node | grep 'connected_replicas.:.0,1'"
+        stop_process ${replica_pids[1]}
+        start_origin 1
+        timeout 60 bash -c "until xorcast status 2>&1 | grep -E 'Origins: +2 of 2'; do sleep 0.2; done"
+        call_api ${replica_urls[2]}/v1/replica-status
+    "#;
+    run_cluster_script(&format!("{CLOCK_FUNCTIONS}{script}")).await;
+}
+
 /// journal/bug-clock-tie-stops-origins.md
 #[cfg(target_os = "linux")]
 #[tokio::test]
