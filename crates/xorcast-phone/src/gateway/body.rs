@@ -77,11 +77,15 @@ impl VersionReader {
         Some(data)
     }
 
-    /// Reads the whole version, which replaces `data` if it is damaged.
+    /// Reads the whole version, which replaces `data` if it is damaged. After a success, `data` is complete.
     pub async fn repair_copy(&mut self) -> io::Result<()> {
         let mut range = 0..self.version.size_bytes;
         while !range.is_empty() {
             range.start += self.read_chunk(range.clone()).await?.len() as u64;
+        }
+        // A download that has replaced `data` can still lack the bytes before the damage.
+        if let VersionData::Request(request) = &self.data {
+            request.wait_for_clip().await.map_err(io::Error::other)?;
         }
         Ok(())
     }

@@ -39,11 +39,11 @@ pub(super) async fn serve_playlist(request: &Parts, mut reader: VersionReader) -
         _ => (PACKETS_NAME, size_bytes / stride * PACKET_BYTES),
     };
     let is_complete = reader.data.is_complete();
-    let mut points = match find_seek_points(&reader.data, is_complete, (size_bytes, duration), stride).await {
+    let mut points = match find_seek_points(&reader.data, (size_bytes, duration), stride).await {
         Ok(points) => points,
         Err(_) => {
             reader.repair_copy().await.map_err(|error| HttpError::new(StatusCode::BAD_GATEWAY, error))?;
-            find_seek_points(&reader.data, true, (size_bytes, duration), stride).await?
+            find_seek_points(&reader.data, (size_bytes, duration), stride).await?
         }
     };
     let is_video_element = request.headers.get("sec-fetch-dest").is_some_and(|value| value == "video");
@@ -92,14 +92,9 @@ async fn read_stride(reader: &mut VersionReader) -> Result<u64, HttpError> {
 
 /// A download has the seek points of its manifest. If an earlier release published the clip, the manifest has none, so
 /// only the verified prefix has exact ones. `end` has the clip's size and duration.
-async fn find_seek_points(
-    data: &VersionData,
-    is_complete: bool,
-    end: (u64, Duration),
-    stride: u64,
-) -> Result<SeekPoints, HttpError> {
+async fn find_seek_points(data: &VersionData, end: (u64, Duration), stride: u64) -> Result<SeekPoints, HttpError> {
     let mut verified_bytes = end.0;
-    if let (VersionData::Request(request), false) = (data, is_complete) {
+    if let (VersionData::Request(request), false) = (data, data.is_complete()) {
         let state = request.state.borrow();
         let playback = state.acceptance.as_ref().and_then(|clip| clip.manifest.payload.playback.as_ref());
         if let Some(points) = playback.and_then(SeekPoints::from_playback) {

@@ -179,3 +179,39 @@ async fn clips_with_the_same_downloaded_prefix_can_need_different_playlists() {
     assert_eq!(fetch_playlist(&clips[0], 7, false).await, fetch_playlist(&clips[1], 7, false).await);
     assert_ne!(fetch_playlist(&clips[0], 7, true).await, fetch_playlist(&clips[1], 7, true).await);
 }
+
+/// journal/bug-repaired-playlist-has-holes.md
+#[tokio::test]
+async fn playlist_of_a_damaged_copy_waits_for_the_whole_replacement() {
+    let null_packet = [&[0x47, 0x1f, 0xff, 0x10][..], &[0xff; 184]].concat();
+    let (content, (gateway, _)) = ([encode_transport_stream(), null_packet.repeat(2000)].concat(), start_gateway());
+    let (size_bytes, duration) = (content.len() as u64, Duration::from_secs(7));
+    let clip = ClipVersion { size_bytes, media_type: xorcast_proto::MediaType::MpegTs, ..build_clip().clip };
+    let complete_clip = |buffer| CompletedClip { clip, buffer, source_bytes: SourceBytes::default() };
+    let (damaged_buffer, new_buffer) = (Arc::new(MemoryBuffer::default()), Arc::new(MemoryBuffer::default()));
+    // A read of the last byte fails.
+    damaged_buffer.write_at(0, &content[..content.len() - 1]).unwrap();
+    let damaged_clip =
+        gateway.get_registry().register_clip(complete_clip(damaged_buffer), Rendition::Original, Some(duration));
+
+    // The open download has all bytes from `tail_offset`, which precedes the read that fails.
+    let (geometry, tail_offset) = (Geometry::for_clip_size(CLIP_BYTES as u64), size_bytes / 2);
+    let playback = Playback::at_constant_rate(geometry, size_bytes, duration);
+    let payload = build_manifest(&content, geometry, Some(playback)).unwrap();
+    let manifest = Arc::new(Signed { payload, signature: Default::default() });
+    new_buffer.write_at(tail_offset, &content[tail_offset as usize..]).unwrap();
+    let (publisher, _request) = RequestPublisher::new(gateway.get_registry().clone(), RequestSerial(0), None);
+    let accepted = AcceptedClip { clip, rendition: Rendition::Original, manifest, buffer: new_buffer.clone() };
+    publisher.publish_event(RequestEvent::Accepted(accepted));
+    publisher
+        .publish_event(RequestEvent::ReadableRanges { stream_ranges: Vec::from_iter(Some(tail_offset..size_bytes)) });
+
+    let url = damaged_clip.url.replace("clip.ts", "xorcast.m3u8");
+    let mut response = std::pin::pin!(send_request(Method::GET, &url, &[]));
+    if let Ok(response) = tokio::time::timeout(Duration::from_millis(500), &mut response).await {
+        panic!("the playlist precedes the clip's first bytes: {:?}", response.text().await);
+    }
+    new_buffer.write_at(0, &content).unwrap();
+    publisher.publish_event(RequestEvent::Completed(complete_clip(new_buffer)));
+    assert_eq!(list_durations(&response.await.text().await.unwrap()), KEY_FRAME_INTERVALS);
+}
