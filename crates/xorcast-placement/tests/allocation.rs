@@ -315,6 +315,20 @@ fn correcting_the_typical_quota_keeps_caches_full_within_the_download_limit() {
     }
 }
 
+/// journal/bug-undone-quota-change-keeps-placement.md
+#[test]
+#[should_panic(expected = "known bug: the mistaken quota's placement remains")]
+fn undoing_a_change_of_the_typical_quota_restores_the_stored_clips() {
+    let (parameters, clips, before) = build_reference(Scheme::Coded);
+    let mistaken = VenueParameters { typical_quota_bytes: 10 * parameters.typical_quota_bytes, ..parameters.clone() };
+    let after = allocate_storage(&parameters, &clips, Some(&allocate_storage(&mistaken, &clips, Some(&before))));
+    let evicted_share = get_evicted_share(&before, &after, parameters.typical_quota_bytes);
+    assert!(
+        evicted_share < 0.02,
+        "known bug: the mistaken quota's placement remains (evicted_share = {evicted_share})"
+    );
+}
+
 /// journal/bug-takedown-evicts-other-clips.md
 #[test]
 fn takedown_evicts_no_other_clip_from_a_phone_with_twice_the_catalog_as_quota() {
