@@ -112,7 +112,8 @@ pub fn describe_unconfirmed_restore() -> Problem {
         summary: "The cluster has been restored from a backup, and serves nobody until an operator confirms".to_owned(),
         remedy:
             "Run `xorcast token recover > recovery.token`. With `--token-file recovery.token`, repeat the takedowns, \
-                 replacements and revocations made since the backup, and then confirm with `xorcast phase PHASE`"
+                 replacements and revocations made since the backup, and the changes of posters, titles, the forecast, \
+                 seats and `peering`. Then confirm with `xorcast phase PHASE`"
                 .to_owned(),
     }
 }

@@ -462,3 +462,22 @@ async fn rolled_back_cluster_lists_no_taken_down_clip_while_its_origins_are_down
     .await;
     assert!(!output.contains("listed: foul"), "known bug: a rolled-back cluster serves while its origins are down");
 }
+
+/// journal/bug-restore-undoes-unnamed-writes.md
+#[tokio::test]
+#[should_panic(expected = "known bug: status omits a lost title")]
+async fn status_names_a_clip_whose_title_a_restore_has_lost() {
+    let output = run_restore_script(
+        r#"
+        publish_clip foul; publish_clip lineup; xorcast backup venue.backup
+        xorcast clip update lineup --title 'Corrected line-up'; xorcast clip take-down foul; publish_clip goal
+        wait_for_record goal
+        restore_cluster 0 venue.backup
+        wait_until "xorcast status 2>&1 | tee status.txt | grep 'undone the takedowns'"
+        grep 'posters, titles, the forecast, seats and `peering`' status.txt
+        echo "line_count: $(grep -c lineup status.txt)"
+        "#,
+    )
+    .await;
+    assert!(!output.contains("line_count: 0"), "known bug: status omits a lost title");
+}
