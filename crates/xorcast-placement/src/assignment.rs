@@ -84,7 +84,8 @@ impl Allocation {
         order.into_iter().map(build_entry).collect()
     }
 
-    pub(crate) fn count_pieces_per_clip(&self, role: Role, quota_bytes: u64) -> Vec<u32> {
+    /// Returns the piece counts of [`Self::build_assignment`], parallel to `clips`.
+    pub fn count_pieces_per_clip(&self, role: Role, quota_bytes: u64) -> Vec<u32> {
         let count_bytes = |piece_count| count_entry_bytes(self.piece_bytes, piece_count);
         let scale_by_quota = |value: u64| {
             let scaled = u128::from(value) * u128::from(quota_bytes) / u128::from(self.typical_quota_bytes.max(1));

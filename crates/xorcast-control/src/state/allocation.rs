@@ -9,6 +9,7 @@ use xorcast_planner::PlacementView;
 use xorcast_proto::{ContentId, Layout, VenueParameters};
 
 use super::VenueState;
+use super::assigned_lengths::AssignedLengthCache;
 use super::catalog::VersionEntry;
 use crate::{AllocationUpdate, Command, CommandError, Phase};
 
@@ -21,6 +22,8 @@ pub(super) struct CommittedAllocation {
     pub(super) update: AllocationUpdate,
     /// Indexes into the allocation's clips.
     pub(super) clip_indexes: FxHashMap<ContentId, u32>,
+    #[serde(skip)]
+    pub(super) assigned_lengths: AssignedLengthCache,
 }
 
 impl CommittedAllocation {
@@ -164,8 +167,12 @@ impl VenueState {
             return Err(CommandError::StaleAllocation { base_revision: update.base_revision });
         }
         let clip_indexes = clips.iter().map(|clip| clip.layout.content).zip(0..).collect();
-        self.allocation =
-            CommittedAllocation { revision: update.base_revision + 1, update: update.clone(), clip_indexes };
+        self.allocation = CommittedAllocation {
+            revision: update.base_revision + 1,
+            update: update.clone(),
+            clip_indexes,
+            assigned_lengths: Default::default(),
+        };
         Ok(())
     }
 }

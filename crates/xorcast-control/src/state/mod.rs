@@ -5,6 +5,7 @@
 
 mod allocation;
 mod api_writes;
+mod assigned_lengths;
 mod attendance;
 mod catalog;
 mod clock_steps;
@@ -375,6 +376,7 @@ impl PlacementView for VenueState {
         let (entry, slot) = (self.phones.entries.get(&phone)?, self.catalog.versions.get(&content)?.slot);
         // A phone can report any length.
         let prefix_length = entry.get_prefix_length(slot).min(self.get_layout(content)?.placed_piece_count);
+        let prefix_length = prefix_length.min(self.get_record_limit(entry, content).unwrap_or(u32::MAX));
         (prefix_length > 0).then(|| PlacementRecord {
             role: entry.role,
             prefix_length,

@@ -9,6 +9,7 @@ mod cluster;
 mod consent;
 mod delayed_reports;
 mod demand;
+mod evictions;
 mod legacy;
 mod origins;
 mod ownership;
