@@ -120,15 +120,21 @@ pub fn allocate_storage(
 ///
 /// Only clip versions that `previous` lacks gain pieces, and as few clips as possible lose pieces. A cell fetches each
 /// placed piece once, so a new layout has at most [`MAX_TOP_UP_EXPANSION`](crate::MAX_TOP_UP_EXPANSION) times `k`.
+/// The versions from `first_live_content` on keep the amount from which a cell can rebuild them.
 /// The `origin` scheme has no radio, and downloads for at most [`TOP_UP_DURATION_S`](crate::TOP_UP_DURATION_S).
-pub fn allocate_top_up(parameters: &VenueParameters, clips: &[ClipForecast], previous: &Allocation) -> Allocation {
+pub fn allocate_top_up(
+    parameters: &VenueParameters,
+    clips: &[ClipForecast],
+    previous: &Allocation,
+    first_live_content: ContentId,
+) -> Allocation {
     let previous = &previous.convert_to_quota(parameters.typical_quota_bytes);
     // A change between coded and whole clips would evict most of a cache, which a top-up cannot refill.
     let optimum = find_optimum(parameters, clips, |optimizer| match previous.clips.len() {
         0 => optimizer.find_best_allocation(),
         _ => optimizer.find_similar_allocation(previous),
     });
-    Revision::new(parameters, optimum, previous).revise_during_match()
+    Revision::new(parameters, optimum, previous).revise_during_match(first_live_content)
 }
 
 fn find_optimum(

@@ -130,10 +130,10 @@ impl<'a> Revision<'a> {
         allocation
     }
 
-    pub(crate) fn revise_during_match(mut self) -> Allocation {
+    pub(crate) fn revise_during_match(mut self, first_live_content: ContentId) -> Allocation {
         match self.parameters.scheme {
             Scheme::Origin => self.add_downloaded_clips(),
-            _ => self.add_broadcast_clips(),
+            _ => self.add_broadcast_clips(first_live_content),
         }
         // A phone with a large quota completes clips in their order, so a new order would start downloads.
         let previous_ranks = std::mem::take(&mut self.previous_ranks);
@@ -142,7 +142,7 @@ impl<'a> Revision<'a> {
         allocation
     }
 
-    fn add_broadcast_clips(&mut self) {
+    fn add_broadcast_clips(&mut self, first_live_content: ContentId) {
         for (clip, amounts) in
             self.allocation.clips.iter_mut().zip(&mut self.amounts).filter(|(_, amounts)| amounts.is_new)
         {
@@ -157,6 +157,9 @@ impl<'a> Revision<'a> {
         for (clip, amounts) in self.allocation.clips.iter().zip(&mut self.amounts) {
             if !amounts.is_new && !clip.is_whole() {
                 amounts.minimal = (amounts.optimal * MIN_TOP_UP_PERCENT / 100).max(amounts.spread).min(amounts.optimal);
+            }
+            if !amounts.is_new && clip.layout.content >= first_live_content {
+                amounts.minimal = amounts.minimal.max(find_rebuild_amount(self.parameters, &clip.layout));
             }
         }
     }

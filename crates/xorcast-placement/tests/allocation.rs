@@ -6,6 +6,8 @@ use proptest::prelude::*;
 use xorcast_placement::*;
 use xorcast_proto::{ContentId, Rendition, Role, Scheme, VenueParameters, count_code_pieces, to_bytes_per_second};
 
+const FIRST_LIVE_CONTENT: ContentId = ContentId(700);
+
 fn build_clip(content: u32, rank: u32) -> ClipForecast {
     ClipForecast {
         content: ContentId(content),
@@ -70,7 +72,7 @@ proptest! {
         };
         let clips: Vec<_> = (0..).zip(clips).map(build_forecast).collect();
         let first = allocate_storage(&parameters, &clips[clips.len() / 4..], None);
-        let revisions = [allocate_storage(&parameters, &clips, Some(&first)), allocate_top_up(&parameters, &clips, &first)];
+        let revisions = [allocate_storage(&parameters, &clips, Some(&first)), allocate_top_up(&parameters, &clips, &first, FIRST_LIVE_CONTENT)];
         prop_assert!(revisions.iter().all(|allocation| allocation.clips.len() == clips.len()));
         for allocation in revisions.iter().chain([&first]) {
             for quota_bytes in quotas {
@@ -224,13 +226,32 @@ fn top_up_places_a_highlight_with_few_distinct_pieces_at_the_cost_of_few_clips()
     for (scheme, rank) in [(Scheme::Coded, 3), (Scheme::Coded, 600), (Scheme::Multicast, 3), (Scheme::Multicast, 600)] {
         let (parameters, mut clips, before) = build_reference(scheme);
         clips.push(build_clip(700, rank));
-        let after = allocate_top_up(&parameters, &clips, &before);
+        let after = allocate_top_up(&parameters, &clips, &before, FIRST_LIVE_CONTENT);
         let highlight = find_clip(&after, 700);
         let source_count = f64::from(highlight.layout.source_piece_count);
         assert!(highlight.estimate_available_pieces(1000, 0.77) >= source_count, "{scheme}, rank {rank}");
         assert!(f64::from(highlight.layout.placed_piece_count) <= (MAX_TOP_UP_EXPANSION * source_count).ceil());
         let changed_count = before.clips.iter().filter(|clip| !after.clips.contains(clip)).count();
         assert!(changed_count <= 10, "{scheme}, rank {rank}: {changed_count} clips");
+    }
+}
+
+/// journal/bug-top-up-evicts-earlier-top-up.md
+#[test]
+fn later_top_ups_keep_an_unpopular_clip_of_the_same_match_rebuildable() {
+    for scheme in [Scheme::Coded, Scheme::Multicast] {
+        let (parameters, mut clips, _) = build_reference(scheme);
+        let parameters = VenueParameters { typical_quota_bytes: parameters.typical_quota_bytes / 10, ..parameters };
+        let mut allocation = allocate_storage(&parameters, &clips, None);
+        for (content, rank) in [(700, 100_000), (701, 3), (702, 3), (703, 2), (704, 1)] {
+            clips.push(build_clip(content, rank));
+            allocation = allocate_top_up(&parameters, &clips, &allocation, FIRST_LIVE_CONTENT);
+            let unpopular = find_clip(&allocation, 700);
+            assert!(
+                unpopular.estimate_available_pieces(1000, 0.77) >= f64::from(unpopular.layout.source_piece_count),
+                "{scheme}, after content {content}: {unpopular:?}"
+            );
+        }
     }
 }
 
@@ -243,7 +264,7 @@ fn quarter_rate_radio_codes_the_popular_clips_and_a_top_up_keeps_them() {
     assert!(!before.prefers_whole_clips);
     clips.push(build_clip(700, 3));
     // At this rate, a first allocation has only whole clips.
-    let after = allocate_top_up(&build_parameters(16.0), &clips, &before);
+    let after = allocate_top_up(&build_parameters(16.0), &clips, &before, FIRST_LIVE_CONTENT);
     assert!(!after.prefers_whole_clips);
 }
 
@@ -251,7 +272,7 @@ fn quarter_rate_radio_codes_the_popular_clips_and_a_top_up_keeps_them() {
 fn top_up_of_the_origin_scheme_stays_under_the_origin_cap() {
     let (parameters, mut clips, before) = build_reference(Scheme::Origin);
     clips.push(build_clip(700, 3));
-    let after = allocate_top_up(&parameters, &clips, &before);
+    let after = allocate_top_up(&parameters, &clips, &before, FIRST_LIVE_CONTENT);
     let sample_bytes: u64 =
         (0..100).map(|role| count_download_bytes(&before, &after, role, parameters.typical_quota_bytes)).sum();
     let duration_s = sample_bytes as f64 * 400.0 / to_bytes_per_second(parameters.origin_mbit_s);
@@ -302,7 +323,7 @@ fn correcting_the_typical_quota_keeps_caches_full_within_the_download_limit() {
             let quota_bytes = parameters.typical_quota_bytes * percent / 100;
             let parameters = VenueParameters { typical_quota_bytes: quota_bytes, ..parameters.clone() };
             let revised = allocate_storage(&parameters, &clips, Some(&before));
-            for after in [revised, allocate_top_up(&parameters, &clips, &before)] {
+            for after in [revised, allocate_top_up(&parameters, &clips, &before, FIRST_LIVE_CONTENT)] {
                 let used_bytes = count_cache_bytes(after.piece_bytes, &after.build_assignment(Role(0), quota_bytes));
                 assert!(used_bytes >= quota_bytes / 100 * 99, "{scheme} uses {used_bytes} of {quota_bytes} bytes");
                 let download_bytes = count_download_bytes(&before, &after, 0, quota_bytes);

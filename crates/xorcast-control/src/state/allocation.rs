@@ -41,6 +41,7 @@ pub struct AllocationJob {
     has_enrolled_phones: bool,
     /// These never change, because a restore can have lost the enrolments of phones that have their pieces.
     restored_layouts: FxHashMap<ContentId, Layout>,
+    first_live_content: ContentId,
     /// Holds the previous allocation.
     update: AllocationUpdate,
 }
@@ -49,7 +50,7 @@ impl AllocationJob {
     pub(crate) fn compute_update(self) -> Box<AllocationUpdate> {
         let previous = &self.update.allocation;
         let mut allocation = if self.update.is_top_up {
-            allocate_top_up(&self.parameters, &self.clips, previous)
+            allocate_top_up(&self.parameters, &self.clips, previous, self.first_live_content)
         } else if self.has_enrolled_phones || self.restored_layouts.is_empty() {
             allocate_storage(&self.parameters, &self.clips, self.has_enrolled_phones.then_some(previous))
         } else {
@@ -145,7 +146,14 @@ impl VenueState {
         let restored_layouts: FxHashMap<_, _> =
             layouts.filter(|&(content, _)| self.is_content_restored(content)).collect();
         let has_enrolled_phones = self.count_enrolled_phones() > 0;
-        AllocationJob { parameters: parameters.clone(), clips, has_enrolled_phones, restored_layouts, update }
+        AllocationJob {
+            parameters: parameters.clone(),
+            clips,
+            has_enrolled_phones,
+            restored_layouts,
+            first_live_content: self.first_live_content,
+            update,
+        }
     }
 
     pub(super) fn set_allocation(&mut self, update: &AllocationUpdate) -> Result<(), CommandError> {
