@@ -481,6 +481,31 @@ fn finished_fill_ignores_the_rounding_of_a_top_up() {
     assert_eq!(model.downloaded_count, 800);
 }
 
+/// journal/bug-unplaced-clip-at-kickoff.md
+#[test]
+fn finished_fill_stores_an_earlier_clip_that_it_lacks_and_ignores_the_rounding_of_others() {
+    for stored in [&[(1, 6000)][..], &[(1, 6000), (2, 10)]] {
+        let mut model = Model::new(stored, 1.0);
+        model.complete_fill();
+        model.is_live = true;
+        model.change_allocation(&[(1, 6001), (2, 30)]);
+        model.complete_fill();
+        assert_eq!(model.stored, build_lengths(&[(1, 6000), (2, 30)]));
+    }
+}
+
+/// journal/bug-unplaced-clip-at-kickoff.md
+#[test]
+#[should_panic(expected = "known bug: an entry of one piece counts as rounding")]
+fn finished_fill_stores_an_earlier_clip_with_one_piece_per_phone() {
+    let mut model = Model::new(&[(1, 6000)], 1.0);
+    model.complete_fill();
+    model.is_live = true;
+    model.change_allocation(&[(1, 6000), (2, 1)]);
+    model.complete_fill();
+    assert!(model.stored.contains_key(&ContentId(2)), "known bug: an entry of one piece counts as rounding");
+}
+
 #[test]
 fn filled_phone_follows_a_live_match_with_short_assignments_unless_it_lacks_older_clips() {
     let mut model = Model::new(&[(1, 20), (2, 10)], 1.0);

@@ -20,6 +20,8 @@ const TYPICAL_SCALE: u64 = (1_u64 << FRACTION_BITS).div_ceil(MILLIPIECES_PER_PIE
 /// The product of this scale and any `millipiece_count` fits `u64`.
 const MAX_SCALE: u64 = 1 << 31;
 const FINISHED_FILL_PERCENT: u64 = 99;
+/// Rounding and rescaling add at most one piece, and the entry's length divided by this.
+const ROUNDING_DIVISOR: u32 = 10;
 
 /// Returns the quota that `entries` use, all overhead included.
 pub fn count_cache_bytes(piece_bytes: u64, entries: &[AssignmentEntry]) -> u64 {
@@ -31,6 +33,12 @@ pub fn count_cache_bytes(piece_bytes: u64, entries: &[AssignmentEntry]) -> u64 {
 /// signature for each clip.
 pub fn is_live_fill_finished(stored_count: u64, assigned_count: u64) -> bool {
     100 * stored_count >= FINISHED_FILL_PERCENT * assigned_count
+}
+
+/// Returns whether a phone lacks more of one clip version than a top-up's rounding explains. It fills such a version
+/// even if [`is_live_fill_finished`], because 1% of a quota can be several whole entries.
+pub fn exceeds_rounding(stored_count: u32, assigned_count: u32) -> bool {
+    assigned_count.saturating_sub(stored_count) > 1 + assigned_count / ROUNDING_DIVISOR
 }
 
 pub(crate) fn count_entry_bytes(piece_bytes: u64, piece_count: u32) -> u64 {

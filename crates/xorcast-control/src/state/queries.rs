@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use xorcast_api::{Clip, PhonePlacement, PlacementProgress};
-use xorcast_placement::{ClipAllocation, is_live_fill_finished};
+use xorcast_placement::{ClipAllocation, exceeds_rounding, is_live_fill_finished};
 use xorcast_proto::{Assignment, AssignmentEntry, CellId, ContentId, Holding, PhoneId, Role};
 
 use super::VenueState;
@@ -178,6 +178,17 @@ impl VenueState {
         assignment.iter().map(count_missing).sum()
     }
 
+    /// Returns whether the records of `phone` lack more of an entry of `assignment` than rounding explains.
+    fn has_unfilled_entry(&self, phone: PhoneId, assignment: &[AssignmentEntry]) -> bool {
+        let records = self.phones.entries.get(&phone);
+        assignment.iter().any(|entry| {
+            let version = self.catalog.versions.get(&entry.layout.content).filter(|version| !version.is_retired);
+            records.zip(version).is_some_and(|(records, version)| {
+                exceeds_rounding(records.get_prefix_length(version.slot), entry.piece_count)
+            })
+        })
+    }
+
     /// Reads every record: call it on a clone, not under a lock.
     pub fn get_placement_progress(&self) -> PlacementProgress {
         let mut progress = PlacementProgress {
@@ -202,7 +213,8 @@ impl VenueState {
             for &(_, phone) in group {
                 let [prematch_missing_count, other_missing_count] =
                     [&prematch_entries, &other_entries].map(|entries| self.count_missing_pieces(phone, entries));
-                let is_finished = is_live_fill_finished(prematch_count - prematch_missing_count, prematch_count);
+                let is_finished = is_live_fill_finished(prematch_count - prematch_missing_count, prematch_count)
+                    && (prematch_missing_count == 0 || !self.has_unfilled_entry(phone, &prematch_entries));
                 progress.assigned_piece_count += assigned_count;
                 progress.recorded_piece_count += assigned_count - prematch_missing_count - other_missing_count;
                 progress.complete_phone_count += usize::from(is_finished && other_missing_count == 0);

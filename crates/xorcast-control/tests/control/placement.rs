@@ -192,6 +192,20 @@ fn live_match_counts_a_phone_as_complete_where_its_fill_stops() {
     assert_eq!(state.get_placement_progress().complete_phone_count, 0);
 }
 
+/// journal/bug-unplaced-clip-at-kickoff.md
+#[test]
+fn live_match_does_not_count_a_phone_as_complete_that_lacks_an_earlier_clip() {
+    let parameters = VenueParameters { cell_count: 1, phones_per_cell: 200, ..VenueParameters::reference(50) };
+    let mut state = crate::venue::create_filled_state(&parameters, 600);
+    state.apply(&Command::SetPhase(Phase::Live));
+    let entries = state.get_assignment(PhoneId(0)).unwrap().entries;
+    let entry = entries.iter().filter(|entry| entry.piece_count > 1).min_by_key(|entry| entry.piece_count).unwrap();
+    assert!(100 * entry.piece_count < entries.iter().map(|entry| entry.piece_count).sum());
+    let holdings = vec![Holding { content: entry.layout.content, prefix_length: 0, retracted: Vec::new() }];
+    state.apply(&Command::RecordPlacement { phone: PhoneId(0), sequence: 2, is_full: false, holdings });
+    assert_eq!(state.get_placement_progress().complete_phone_count, 199);
+}
+
 #[test]
 fn missing_piece_is_ordered_only_from_a_sharer_with_spare_upload_budget() {
     let mut cluster = Cluster::start();

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use xorcast_placement::{
-    CACHE_OVERHEAD_BYTES, ENTRY_OVERHEAD_BYTES, PIECE_OVERHEAD_BYTES, is_live_fill_finished, list_pieces,
+    CACHE_OVERHEAD_BYTES, ENTRY_OVERHEAD_BYTES, PIECE_OVERHEAD_BYTES, exceeds_rounding, is_live_fill_finished,
+    list_pieces,
 };
 use xorcast_proto::{Assignment, AssignmentEntry, ContentId, FillGrant, PieceIndex, Role, Signed};
 
@@ -104,13 +105,17 @@ impl FillPlan {
         let is_finished = is_live_fill_finished(stored_count, limited_count);
         let is_stopped = is_live && (is_finished || config.fill_fraction < 1.0);
         plan.omits_pieces = is_stopped && stored_count < limited_count;
-        plan.lacks_entries = !is_stopped && !kept_lengths.is_empty();
+        let is_exempt = |stored_length, length| {
+            is_stopped && config.fill_fraction >= 1.0 && exceeds_rounding(stored_length, length)
+        };
+        plan.lacks_entries = (kept_lengths.iter())
+            .any(|&(content, length)| !is_stopped || is_exempt(inventory.get_prefix_length(content), length));
         let mut fraction_budget =
             if is_stopped { 0 } else { (limited_count as f64 * config.fill_fraction).round() as u64 };
         for entry in entries {
             let start = inventory.get_prefix_length(entry.layout.content);
             plan.plan_repairs(entry, start, inventory);
-            let end = if !plan.is_live_content(entry.layout.content) {
+            let end = if !plan.is_live_content(entry.layout.content) && !is_exempt(start, entry.piece_count) {
                 take_from_budget(&mut fraction_budget, entry.piece_count)
             } else {
                 entry.piece_count
