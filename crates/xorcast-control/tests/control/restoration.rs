@@ -349,3 +349,36 @@ fn clips_that_a_lost_publication_displaced_get_their_allocation_back() {
         "known bug: the adopted layouts do not suit the restored catalog"
     );
 }
+
+/// See journal/bug-restore-evicts-refilled-pieces.md.
+#[test]
+#[should_panic(expected = "known bug: a restore assigns fewer pieces than phones have stored since the backup")]
+fn restore_keeps_the_pieces_that_phones_have_stored_since_the_backup() {
+    use xorcast_control::Phase;
+    let parameters = xorcast_proto::VenueParameters {
+        cell_count: 1,
+        phones_per_cell: 200,
+        ..xorcast_proto::VenueParameters::reference(50)
+    };
+    let count_assigned_pieces = |state: &VenueState| -> u32 {
+        state.get_assignment(xorcast_proto::PhoneId(0)).unwrap().entries.iter().map(|entry| entry.piece_count).sum()
+    };
+    let mut backup = crate::venue::create_filled_state(&parameters, 100);
+    apply_write(&mut backup, Command::TakeDown { clip_ids: (0..40).map(|index| format!("clip-{index}")).collect() });
+    backup.apply(&backup.compute_allocation(&parameters));
+    let mut lost_state = backup.clone();
+    for _ in 0..5 {
+        for phase in [Phase::Live, Phase::Closed, Phase::Placement] {
+            apply_write(&mut lost_state, Command::SetPhase(phase));
+        }
+        lost_state.apply(&lost_state.compute_allocation(&parameters));
+    }
+    let mut state = restore_state(&backup, 1, &[]);
+    state.apply(&Command::AdoptLayouts(lost_state.list_frozen_layouts().collect()));
+    state.apply(&state.compute_allocation(&parameters));
+    let (actual, expected) = (count_assigned_pieces(&state), count_assigned_pieces(&lost_state));
+    assert!(
+        100 * actual >= 99 * expected,
+        "known bug: a restore assigns fewer pieces than phones have stored since the backup: {actual} of {expected}"
+    );
+}
