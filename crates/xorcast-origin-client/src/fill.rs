@@ -9,7 +9,7 @@ use hyper::client::conn::http1;
 use hyper::{Request, StatusCode, header};
 use hyper_util::rt::TokioIo;
 use tokio::io::BufReader;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 use xorcast_api::ErrorBody;
 use xorcast_coding::{VerifyingKey, digest_piece, digest_piece_list};
@@ -26,6 +26,9 @@ const READ_TIMEOUT: Duration = Duration::from_secs(30);
 /// An origin ignores an immediate return. This delay suffices up to a `control_rtt_ms` of about 1,000, because the new
 /// connection takes three more round trips.
 const RETURN_DELAY: Duration = Duration::from_secs(1);
+/// A paused download reads once after this long, so it always progresses and the origin keeps its connection.
+const MAX_PAUSE: Duration = Duration::from_secs(4);
+const PAUSE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_ERROR_BODY_BYTES: usize = 4096;
 /// rustls reads 4 kB at a time; this buffer saves most of those system calls.
 const SOCKET_BUFFER_BYTES: usize = 64 << 10;
@@ -52,6 +55,7 @@ pub struct FillClient {
     geometry: Geometry,
     authorization: String,
     connection: Option<http1::SendRequest<Empty<Bytes>>>,
+    is_paused: Box<dyn Fn() -> bool + Send + Sync>,
 }
 
 impl FillClient {
@@ -66,7 +70,13 @@ impl FillClient {
             geometry: config.venue.geometry,
             authorization: format!("Bearer {}", token.as_str()),
             connection: None,
+            is_paused: Box::new(|| false),
         })
+    }
+
+    /// While `is_paused` returns `true`, a download of pieces stops reading, so TCP leaves the link to other transfers.
+    pub fn with_pause_condition(self, is_paused: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+        Self { is_paused: Box::new(is_paused), ..self }
     }
 
     /// Makes the client start at a nearby origin. An index outside the configuration wraps around.
@@ -152,7 +162,7 @@ impl FillClient {
         self.origin_index = match standby {
             _ if errors.len() < self.addresses.len() => (self.origin_index + 1) % self.addresses.len(),
             Some(&(standby_index, _)) if is_return_due => {
-                tokio::time::sleep(RETURN_DELAY).await;
+                sleep(RETURN_DELAY).await;
                 standby_index
             }
             _ => return Err(errors.pop().expect("`error` has been pushed").1),
@@ -211,7 +221,7 @@ impl FillClient {
             (self.origin_index, self.connection) = (0, None);
         }
         let (address, path) = (self.addresses[self.origin_index].clone(), format_resource_path(parts, resource));
-        match self.get_response(&address, path, grant, expected_bytes, inspect_prefix).await {
+        match self.get_response(&address, path, resource, grant, expected_bytes, inspect_prefix).await {
             Ok((StatusCode::OK, body)) => Ok(body),
             Ok((status, body)) => {
                 let message =
@@ -226,6 +236,7 @@ impl FillClient {
         &mut self,
         address: &Address,
         path: String,
+        resource: FillResource,
         grant: Option<&Signed<FillGrant>>,
         expected_bytes: usize,
         mut inspect_prefix: impl FnMut(&[u8]),
@@ -239,7 +250,11 @@ impl FillClient {
         let mut connection = timeout(HANDSHAKE_TIMEOUT, self.take_connection(address)).await??;
         let mut response = timeout(READ_TIMEOUT, connection.send_request(request.body(Empty::new())?)).await??;
         let mut body = Vec::with_capacity(expected_bytes);
-        while let Some(frame) = timeout(READ_TIMEOUT, response.frame()).await? {
+        loop {
+            if resource == FillResource::Pieces && response.status() == StatusCode::OK && body.len() < expected_bytes {
+                _ = timeout(MAX_PAUSE, self.wait_while_paused()).await;
+            }
+            let Some(frame) = timeout(READ_TIMEOUT, response.frame()).await? else { break };
             body.extend_from_slice(&frame?.into_data().unwrap_or_default());
             if body.len() > expected_bytes.max(MAX_ERROR_BODY_BYTES) {
                 return Err(format!("the response exceeds the expected {expected_bytes} bytes").into());
@@ -248,6 +263,12 @@ impl FillClient {
         }
         self.connection = Some(connection);
         Ok((response.status(), body))
+    }
+
+    async fn wait_while_paused(&self) {
+        while (self.is_paused)() {
+            sleep(PAUSE_POLL_INTERVAL).await;
+        }
     }
 
     async fn take_connection(&mut self, address: &Address) -> Result<http1::SendRequest<Empty<Bytes>>, TransportError> {

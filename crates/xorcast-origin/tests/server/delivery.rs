@@ -1,5 +1,9 @@
 //! Fills, fetches, the cap and failover.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
 use xorcast_net::{Scope, get_timestamp};
 use xorcast_origin_client::FetchEvent;
 use xorcast_origin_client::protocol::{FillPart, FillResource, MAX_FILL_PARTS, format_resource_path};
@@ -25,6 +29,31 @@ async fn fill_returns_every_piece_of_the_code_outside_the_cap() {
         assert!(verified == clip.encode_pieces(&pieces), "size_bytes {size_bytes}");
     }
     assert!(cluster.read_egress_log(0).is_empty());
+}
+
+/// journal/bug-own-fill-delays-request.md
+#[tokio::test]
+async fn fill_pauses_within_a_response_and_resumes() {
+    let cluster = Cluster::start(1).await;
+    let (clip, pieces) = (cluster.upload_clip(400_000).await, Vec::from_iter(0..1000));
+    let (is_paused, has_started) = (Arc::new(AtomicBool::new(true)), AtomicBool::new(false));
+    let flag = is_paused.clone();
+    let condition = move || has_started.swap(true, Ordering::Relaxed) && flag.load(Ordering::Relaxed);
+    let mut client = cluster.create_fill_client().with_pause_condition(condition);
+    let mut download = std::pin::pin!(client.download_pieces(&clip.hash, &pieces, None));
+    assert!(tokio::time::timeout(Duration::from_secs(1), &mut download).await.is_err(), "the fill has not paused");
+    is_paused.store(false, Ordering::Relaxed);
+    assert!(download.await.unwrap() == clip.encode_pieces(&pieces));
+}
+
+/// journal/bug-own-fill-delays-request.md
+#[tokio::test]
+async fn fill_that_is_always_paused_still_completes() {
+    let cluster = Cluster::start(1).await;
+    let (clip, mut client) =
+        (cluster.upload_clip(5000).await, cluster.create_fill_client().with_pause_condition(|| true));
+    let download = tokio::time::timeout(Duration::from_secs(60), client.download_pieces(&clip.hash, &[3], None));
+    assert!(download.await.expect("the fill starves").unwrap() == clip.encode_pieces(&[3]));
 }
 
 #[tokio::test]

@@ -178,6 +178,12 @@ impl Driver {
         request
     }
 
+    /// Returns a predicate that holds while posters and the fill must leave the link to an accepted request.
+    pub(super) fn build_downlink_condition(self: &Arc<Self>) -> impl Fn() -> bool + Send + Sync + use<> {
+        let driver = Arc::downgrade(self);
+        move || driver.upgrade().is_some_and(|driver| driver.delivery.lock().machine.needs_downlink(get_timestamp()))
+    }
+
     pub fn prefetch_clip(&self, clip_id: &str) {
         self.update_delivery(|delivery, now, outputs| delivery.prefetch_clip(now, clip_id.to_owned(), outputs));
     }

@@ -26,7 +26,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
-use xorcast_net::{generate_random_bytes, get_thread_cpu_time, get_timestamp};
+use xorcast_net::{generate_random_bytes, get_thread_cpu_time};
 use xorcast_origin_client::FetchClient;
 use xorcast_phone_core::PhoneConfig;
 use xorcast_proto::{CellId, PhoneId, ReplicaIndex};
@@ -151,10 +151,7 @@ impl Driver {
             gateway,
         });
         driver.apply_settings(|current| *current = settings);
-        let weak_driver = Arc::downgrade(&driver);
-        driver.catalog.set_downlink_condition(move || {
-            weak_driver.upgrade().is_some_and(|driver| driver.delivery.lock().machine.needs_downlink(get_timestamp()))
-        });
+        driver.catalog.set_downlink_condition(driver.build_downlink_condition());
         let quota_driver = driver.clone();
         let reserve_bytes = move |poster_bytes| quota_driver.update_quota(|quota| quota.poster_bytes = poster_bytes);
         reserve_bytes(driver.catalog.count_reserved_bytes());
