@@ -200,10 +200,9 @@ fn file_that_changes_during_the_download_completes_in_a_new_buffer() {
     let buffer = fixture.log.get_accepted_clip(1).unwrap().buffer.clone();
     TestBuffer::downcast(&buffer).bytes.write_at(100, b"damage").unwrap();
     fixture.deliver_pieces(PEER, &clip, 0..44);
-    assert!(matches!(fixture.get_last_event(1), Some(RequestEvent::Accepted(_))));
-    assert_eq!(list_deficits(&fixture), SEGMENT_PIECE_COUNTS);
-    fixture.deliver_pieces(PEER, &clip, 0..44);
     assert_eq!(fixture.verify_completion(1, &clip), [0.0, 0.0, 0.0, 44.0]);
+    let Some(RequestEvent::Completed(completed)) = fixture.get_last_event(1) else { unreachable!() };
+    assert!(!std::sync::Arc::ptr_eq(&completed.buffer, &buffer));
 }
 
 #[test]
