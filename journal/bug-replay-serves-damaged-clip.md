@@ -11,7 +11,7 @@ An independent model tester (clients) read the listed URL of a 6 MB clip, change
 | Reader | Effect |
 | --- | --- |
 | A response of the gateway, also an MPEG-TS playlist | It continues from another copy or a new request, and the version's pins move there. |
-| A `ClipStream` or response during the download | It waits until the check of the whole clip has had the clip downloaded into a new buffer. |
+| A `ClipStream` or response during the download | It waits until the check of the whole clip has had the clip decoded into a new buffer. |
 | `read_bytes` of a completed `Clip` or `ClipStream` | It fails, and the app requests the clip again. |
 | A repeated request | It downloads the damaged segment again. Before, a read error failed it. |
 | Sharing from a completed clip or its recovery pieces | The piece is not sent, and the offer is withdrawn. |

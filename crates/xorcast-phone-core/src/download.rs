@@ -118,14 +118,14 @@ impl Download {
             .restart_collection(&list_cached_pieces(self.content, &self.manifest.payload, storage)[segment], storage)
     }
 
-    /// Starts all segments again in a new buffer, because the old one has changed verified bytes.
+    /// Decodes all segments again into a new buffer, because the old one has changed verified bytes.
     pub fn replace_clip_buffer(&mut self, storage: &dyn Storage) -> io::Result<()> {
         self.clip = storage.create_buffer(self.manifest.payload.size_bytes)?;
         (self.source_bytes, self.seek) = Default::default();
         let cached_pieces = list_cached_pieces(self.content, &self.manifest.payload, storage);
         let codewords = Codeword::list_all(&self.manifest.payload, &self.clip);
         for ((segment, codeword), pieces) in self.segments.iter_mut().zip(codewords).zip(cached_pieces) {
-            *segment = SegmentDownload::new(codeword, Some(&pieces), storage)?;
+            segment.restart_decoding(codeword, &pieces, storage)?;
         }
         Ok(())
     }

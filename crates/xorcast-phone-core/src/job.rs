@@ -87,6 +87,8 @@ pub(crate) enum SegmentOutcome {
         source_bytes: SourceBytes,
         /// The symbols of a stripe that does not match its hash. A stripe of an earlier download has none.
         mismatch: Option<Selection>,
+        /// If all symbols of `mismatch` are verified, the log positions of those that the storage has damaged.
+        damaged_positions: Vec<u32>,
     },
     /// The stripe of `wrong_symbols` is decoded and verified.
     Corrected {
@@ -249,7 +251,8 @@ impl JobWorkspace {
         }
         let symbol_count = stripes.len() as u64 * u64::from(manifest.source_piece_count);
         let cache = symbol_count * u64::from(manifest.geometry.symbol_bytes);
-        Ok(SegmentOutcome::Decoded { stripes, source_bytes: SourceBytes { cache, ..SourceBytes::default() }, mismatch })
+        let source_bytes = SourceBytes { cache, ..SourceBytes::default() };
+        Ok(SegmentOutcome::Decoded { stripes, source_bytes, mismatch, damaged_positions: Vec::new() })
     }
 
     fn decode_stripes(
@@ -264,13 +267,20 @@ impl JobWorkspace {
             let output = get_scratch(&mut self.output, range.len());
             let symbols = log.read_selection(&selection, &mut self.input)?;
             if self.coder.decode_stripe(manifest, selection.stripe, symbols, output).is_err() {
-                return Ok(SegmentOutcome::Decoded { stripes, source_bytes, mismatch: Some(selection) });
+                let damaged_positions =
+                    if selection.is_verified() { log.list_damaged_positions(&selection) } else { Vec::new() };
+                return Ok(SegmentOutcome::Decoded {
+                    stripes,
+                    source_bytes,
+                    mismatch: Some(selection),
+                    damaged_positions,
+                });
             }
             codeword.write_at(range.start, output)?;
             stripes.push(selection.stripe);
             selection.entries.iter().for_each(|(_, entry)| add_symbol_bytes(&mut source_bytes, manifest, entry));
         }
-        Ok(SegmentOutcome::Decoded { stripes, source_bytes, mismatch: None })
+        Ok(SegmentOutcome::Decoded { stripes, source_bytes, mismatch: None, damaged_positions: Vec::new() })
     }
 
     fn correct_stripe(

@@ -18,7 +18,7 @@ use crate::codeword::Codeword;
 use crate::job::SegmentTask;
 use crate::surplus_repair::SurplusRepair;
 use crate::symbol_check::SymbolCheck;
-use crate::symbol_store::{Selection, SymbolStore, Validity, find_span};
+use crate::symbol_store::{Selection, Source, SymbolStore, Validity, find_span};
 
 /// A job takes this many symbols, but at least one stripe or piece. This bounds the time for which it delays the job
 /// of an earlier segment or of another download.
@@ -42,6 +42,8 @@ pub(crate) struct SegmentDownload {
     pub is_replacing_symbols: bool,
     /// The number of times that the segment has started again because verified data did not match its hash.
     pub restart_count: u32,
+    /// The stripes whose damaged symbols have been discarded from this log.
+    damaged_stripes: Vec<StripeIndex>,
 }
 
 impl SegmentDownload {
@@ -66,6 +68,7 @@ impl SegmentDownload {
             audit: AuditState::default(),
             is_replacing_symbols: false,
             restart_count: 0,
+            damaged_stripes: Vec::new(),
         })
     }
 
@@ -75,6 +78,34 @@ impl SegmentDownload {
         let undecoded_stripes = std::mem::take(&mut self.undecoded_stripes);
         *self = Self { undecoded_stripes, restart_count: self.restart_count + 1, ..restarted };
         Ok(())
+    }
+
+    /// Makes a decoded segment decode into `codeword` from the symbols that it has. A stored segment has none.
+    pub fn restart_decoding(
+        &mut self,
+        codeword: Arc<Codeword>,
+        cached_pieces: &[PieceIndex],
+        storage: &dyn Storage,
+    ) -> io::Result<()> {
+        if self.is_stored {
+            *self = Self::new(codeword, Some(cached_pieces), storage)?;
+            return Ok(());
+        }
+        (self.codeword, self.undecoded_stripes) = (codeword, self.store.list_stripes().collect());
+        self.end_repair();
+        Ok(())
+    }
+
+    /// Discards the symbols at `positions`, which the storage has damaged. Returns `false`, and does nothing, if there
+    /// are none, if the cache has all of the stripe's symbols, or if the stripe has been damaged before.
+    pub fn discard_damaged_symbols(&mut self, selection: &Selection, positions: &[u32]) -> bool {
+        let is_cached = selection.entries.iter().all(|(_, entry)| entry.source == Source::Cache);
+        if positions.is_empty() || is_cached || self.damaged_stripes.contains(&selection.stripe) {
+            return false;
+        }
+        self.damaged_stripes.push(selection.stripe);
+        positions.iter().for_each(|&position| self.store.record_verification(selection.stripe, position, false));
+        true
     }
 
     pub fn is_decoded(&self) -> bool {

@@ -63,6 +63,12 @@ pub(crate) struct Selection {
     pub entries: Vec<(u32, Entry)>,
 }
 
+impl Selection {
+    pub fn is_verified(&self) -> bool {
+        !self.entries.iter().any(|(_, entry)| entry.needs_verification())
+    }
+}
+
 /// Maps log positions to the buffer.
 #[derive(Clone, Debug)]
 pub(crate) struct SymbolLog {
@@ -92,6 +98,15 @@ impl SymbolLog {
     /// Writes symbols that do not cross the end of a block or of the cached positions.
     pub fn write_symbols(&self, stripe: StripeIndex, position: usize, symbols: &[u8]) -> io::Result<()> {
         self.buffer.write_at(self.locate_symbol(stripe, position).0, symbols)
+    }
+
+    /// Returns the positions of the selected symbols that the buffer reports as damaged.
+    pub fn list_damaged_positions(&self, selection: &Selection) -> Vec<u32> {
+        let mut symbol = vec![0; self.symbol_bytes];
+        let is_damaged = |&position: &u32| {
+            self.buffer.read_at(self.locate_symbol(selection.stripe, position as usize).0, &mut symbol).is_err()
+        };
+        selection.entries.iter().map(|&(position, _)| position).filter(is_damaged).collect()
     }
 
     /// Reads the selected symbols into `scratch` and iterates over them.

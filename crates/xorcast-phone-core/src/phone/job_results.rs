@@ -86,14 +86,18 @@ impl Phone {
                 download.require_full_cache_check();
                 self.report_progress(now, content, outputs);
             }
-            SegmentOutcome::Decoded { stripes, source_bytes, mismatch } => {
+            SegmentOutcome::Decoded { stripes, source_bytes, mismatch, damaged_positions } => {
                 segment.record_decoded_stripes(&stripes);
                 self.record_decoding(now, index, segment_index, source_bytes, outputs);
                 let Some(selection) = mismatch else { return Ok(()) };
-                if !selection.entries.iter().any(|(_, entry)| entry.needs_verification()) {
+                let segment = &mut self.downloads[index].segments[segment_index];
+                if segment.discard_damaged_symbols(&selection, &damaged_positions) {
+                    self.report_restart(now, index, outputs);
+                    return Ok(());
+                }
+                if selection.is_verified() {
                     return self.restart_segment(now, index, segment_index, outputs);
                 }
-                let segment = &mut self.downloads[index].segments[segment_index];
                 let repair = segment.plan_repair()?;
                 segment.mismatched_stripe = repair.is_some().then_some(selection.stripe);
                 self.set_check(now, index, segment_index, repair, outputs);

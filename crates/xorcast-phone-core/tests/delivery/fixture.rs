@@ -173,16 +173,34 @@ pub struct TestBuffer {
     pub bytes: MemoryBuffer,
     pub read_error: Mutex<Option<io::ErrorKind>>,
     writes: Mutex<Vec<Range<u64>>>,
+    /// A checked read of the byte at this offset fails.
+    damaged_offset: Mutex<Option<u64>>,
 }
 
 impl TestBuffer {
     pub fn downcast(buffer: &Arc<dyn Buffer>) -> &Self {
         (&**buffer as &dyn Any).downcast_ref().unwrap()
     }
+
+    /// Inverts one byte, as a disk would under a checksum.
+    pub fn damage_byte(&self, offset: u64) {
+        let mut byte = [0];
+        self.bytes.read_at(offset, &mut byte).unwrap();
+        self.bytes.write_at(offset, &[!byte[0]]).unwrap();
+        *self.damaged_offset.lock().unwrap() = Some(offset);
+    }
 }
 
 impl Buffer for TestBuffer {
     fn read_at(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
+        let range = offset..offset + output.len() as u64;
+        match self.damaged_offset.lock().unwrap().is_some_and(|damaged| range.contains(&damaged)) {
+            true => Err(io::ErrorKind::InvalidData.into()),
+            false => self.read_unchecked_at(offset, output),
+        }
+    }
+
+    fn read_unchecked_at(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
         self.read_error.lock().unwrap().map_or_else(|| self.bytes.read_at(offset, output), |kind| Err(kind.into()))
     }
 
@@ -223,6 +241,11 @@ impl TestStorage {
 
     pub fn damage_piece(&self, clip: &Clip, piece: PieceIndex) {
         self.pieces.lock().unwrap().insert((clip.content, piece), None);
+    }
+
+    /// Returns the buffers that exist, in the order of their creation.
+    pub fn list_buffers(&self) -> Vec<Arc<TestBuffer>> {
+        self.buffer_sizes.lock().unwrap().iter().filter_map(|(buffer, _)| buffer.upgrade()).collect()
     }
 }
 

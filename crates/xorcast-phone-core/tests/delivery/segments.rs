@@ -205,6 +205,50 @@ fn file_that_changes_during_the_download_completes_in_a_new_buffer() {
     assert!(!std::sync::Arc::ptr_eq(&completed.buffer, &buffer));
 }
 
+/// Receives `pieces` from the origin, so that their symbols count as verified.
+fn fetch_pieces(fixture: &mut Fixture, clip: &Clip, grant_id: u64, pieces: Vec<PieceIndex>) {
+    fixture.send_message(0, clip.build_fetch(grant_id, Priority::Rescue, pieces));
+    let fetch = fixture.take_fetch();
+    clip.build_chunks(&fetch).into_iter().for_each(|chunk| fixture.send_response(0, chunk));
+}
+
+/// journal/bug-damaged-download-is-late.md
+#[test]
+fn damage_in_a_symbol_log_costs_only_its_symbols() {
+    let (mut fixture, clip) = start_download();
+    fixture.deliver_pieces(PEER, &clip, [clip.list_pieces(0, 0..4), clip.list_pieces(1, 0..10)].concat());
+    fixture.are_jobs_deferred = true;
+    fetch_pieces(&mut fixture, &clip, 1, clip.list_pieces(2, 0..30));
+    fixture.storage.list_buffers().last().unwrap().damage_byte(100);
+    fixture.are_jobs_deferred = false;
+    fixture.run_jobs();
+    assert_eq!(list_deficits(&fixture), [0, 0, 1]);
+    fetch_pieces(&mut fixture, &clip, 2, clip.list_pieces(2, 30..31));
+    assert_eq!(fixture.verify_completion(1, &clip), [0.0, 30.0, 0.0, 14.0]);
+}
+
+/// journal/bug-damaged-download-is-late.md
+#[test]
+fn damage_in_both_the_file_and_its_symbol_log_costs_only_the_damaged_symbols() {
+    let (mut fixture, clip) = start_download();
+    fetch_pieces(&mut fixture, &clip, 1, clip.list_pieces(0, 0..4));
+    let buffers = fixture.storage.list_buffers();
+    buffers[0].damage_byte(100);
+    fixture.are_jobs_deferred = true;
+    fixture.deliver_pieces(PEER, &clip, [clip.list_pieces(1, 0..10), clip.list_pieces(2, 0..30)].concat());
+    while fixture.storage.list_buffers().len() == buffers.len() {
+        assert!(!fixture.log.jobs.is_empty(), "the damaged file has not been replaced");
+        fixture.run_jobs();
+    }
+    // The job that decodes the first segment again has not read its log yet.
+    buffers[1].damage_byte(100);
+    fixture.are_jobs_deferred = false;
+    fixture.run_jobs();
+    assert_eq!(list_deficits(&fixture), [1, 0, 0]);
+    fetch_pieces(&mut fixture, &clip, 2, clip.list_pieces(0, 4..5));
+    assert_eq!(fixture.verify_completion(1, &clip), [0.0, 4.0, 0.0, 40.0]);
+}
+
 #[test]
 fn slow_jobs_lower_the_reported_rate_and_advance_the_final_fetch() {
     let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 1600));
