@@ -56,6 +56,29 @@ async fn fill_that_is_always_paused_still_completes() {
     assert!(download.await.expect("the fill starves").unwrap() == clip.encode_pieces(&[3]));
 }
 
+/// journal/bug-own-fill-delays-request.md
+#[tokio::test]
+#[should_panic(expected = "known bug: the open response of a paused fill still takes the link")]
+async fn origin_sends_nothing_further_to_a_paused_fill() {
+    let cluster = Cluster::start(1).await;
+    let (clip, pieces) = (cluster.upload_clip(100_000).await, Vec::from_iter(0..100));
+    cluster.set_live_phase().await;
+    let grant = FillGrant { phone: PHONE, byte_count: 100 * 384, expires_at: get_timestamp() + 2 * TIMEOUT };
+    let grant = cluster.setup.coordinator.signing_key.sign(grant);
+    let mut client = cluster.create_fill_client().with_pause_condition(|| true);
+    let wait_for_whole_response = async {
+        while cluster.read_egress_log(0).iter().sum::<u64>() < 100 * 384 {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let is_sent = tokio::select! {
+        () = wait_for_whole_response => true,
+        result = client.download_pieces(&clip.hash, &pieces, Some(&grant)) => result.is_ok(),
+        () = tokio::time::sleep(Duration::from_secs(30)) => false,
+    };
+    assert!(!is_sent, "known bug: the open response of a paused fill still takes the link");
+}
+
 #[tokio::test]
 async fn fill_response_is_immutable_and_equal_at_every_origin() {
     let cluster = Cluster::start(2).await;
