@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use tokio::io::AsyncReadExt;
+use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedReadHalf;
 use tokio::sync::mpsc;
 use xorcast_net::{
@@ -20,6 +21,8 @@ use crate::{EventBatch, Radio, RadioCommand, RadioEvent};
 const RETRY_DELAYS: RangeInclusive<Duration> = Duration::from_millis(50)..=Duration::from_secs(2);
 /// Two servers disagree about a phone's cell only while an operator's request is on its way to one of them.
 const REDIRECT_DELAY: Duration = Duration::from_millis(2);
+/// The first attempt on a fallback starts this much later, so that phones prefer the configured server if both run.
+const FALLBACK_DELAY: Duration = Duration::from_millis(250);
 const MIN_READ_BYTES: usize = 16 << 10;
 const MAX_READ_BYTES: usize = 256 << 10;
 
@@ -30,7 +33,7 @@ impl Radio {
         Self::connect_with_fallback(config, token, default_cell, |_| None)
     }
 
-    /// Like [`Self::connect_to_bus`], but failed attempts alternate with the server that `find_fallback` has for the cell.
+    /// Like [`Self::connect_to_bus`], but concurrently tries the server that `find_fallback` has for the cell.
     pub fn connect_with_fallback(
         config: &ClusterConfig,
         token: Token,
@@ -40,27 +43,27 @@ impl Radio {
         let (servers, connector) = (config.radios.clone(), Connector::for_radio(config, token)?);
         Ok(Self::spawn(async move |commands, events| {
             let backoff = Backoff::new(get_timestamp(), RETRY_DELAYS);
-            let mut client = BusClient { commands: &commands, events, cell: default_cell, has_link: false, backoff };
-            let (mut is_outage_logged, mut uses_fallback) = (false, false);
+            let mut client = BusClient {
+                commands: &commands,
+                events,
+                cell: default_cell,
+                has_link: false,
+                is_outage_logged: false,
+                backoff,
+            };
             // Any server knows the phone's cell, so the first one stands in for a cell that has none.
             let find_server = |cell: CellId| servers.iter().find(|server| server.cells.contains(&cell.0));
             while let Some(server) = find_server(client.cell).or(servers.first()) {
-                let fallback = uses_fallback.then(|| find_fallback(client.cell)).flatten();
-                let server = fallback.as_ref().unwrap_or(server);
-                let Err(error) = client.run_connection(server, &connector, default_cell).await else {
-                    tokio::time::sleep(REDIRECT_DELAY).await;
-                    continue;
+                let cell = client.cell;
+                let find_fallback = || find_fallback(cell).filter(|fallback| fallback.address != server.address);
+                let (server, stream) = tokio::select! {
+                    biased;
+                    stream = client.connect_with_retries(server, &connector) => (server.clone(), stream),
+                    connection = connect_to_fallback(find_fallback, &connector) => connection,
                 };
-                uses_fallback = fallback.is_none() && find_fallback(client.cell).is_some();
-                if std::mem::take(&mut client.has_link) {
-                    is_outage_logged = false;
-                    let _ = client.events.send(EventBatch::from_event(RadioEvent::Cell(None))).await;
-                }
-                if !std::mem::replace(&mut is_outage_logged, true) {
-                    tracing::warn!(address = %server.address, %error, "no connection to the radio");
-                }
-                if !uses_fallback {
-                    tokio::time::sleep(client.backoff.draw_delay(get_timestamp())).await;
+                match client.run_connection(&server, stream, default_cell).await {
+                    Ok(()) => tokio::time::sleep(REDIRECT_DELAY).await,
+                    Err(error) => client.handle_failure(&server, error).await,
                 }
             }
         }))
@@ -73,18 +76,40 @@ struct BusClient<'a> {
     /// The latest cell that a server named.
     cell: CellId,
     has_link: bool,
+    is_outage_logged: bool,
     backoff: Backoff,
 }
 
 impl BusClient<'_> {
+    async fn connect_with_retries(&mut self, server: &RadioConfig, connector: &Connector) -> TcpStream {
+        loop {
+            match open_stream(server, connector).await {
+                Ok(stream) => return stream,
+                Err(error) => self.handle_failure(server, error).await,
+            }
+        }
+    }
+
+    /// Reports the loss of the link, and returns when the next attempt is due. Cancellation loses no report.
+    async fn handle_failure(&mut self, server: &RadioConfig, error: ConnectError) {
+        if self.has_link {
+            let _ = self.events.send(EventBatch::from_event(RadioEvent::Cell(None))).await;
+            (self.has_link, self.is_outage_logged) = (false, false);
+        }
+        if !std::mem::replace(&mut self.is_outage_logged, true) {
+            tracing::warn!(address = %server.address, %error, "no connection to the radio");
+        }
+        tokio::time::sleep(self.backoff.draw_delay(get_timestamp())).await;
+    }
+
     /// Returns `Ok` when the phone has moved to a cell of another server.
     async fn run_connection(
         &mut self,
         server: &RadioConfig,
-        connector: &Connector,
+        stream: TcpStream,
         default_cell: CellId,
     ) -> Result<(), ConnectError> {
-        let (reader, writer) = connector.connect_stream(&server.address).await?.into_inner().0.into_split();
+        let (reader, writer) = stream.into_split();
         let mut writer = MessageWriter::new(writer);
         self.commands.push_command(RadioCommand::Purge);
         // These are flushed with the `Purge` above.
@@ -120,6 +145,27 @@ impl BusClient<'_> {
             }
             self.events.send(batch).await.map_err(|_| ReceiveError::Closed)?;
         }
+    }
+}
+
+async fn open_stream(server: &RadioConfig, connector: &Connector) -> Result<TcpStream, ConnectError> {
+    Ok(connector.connect_stream(&server.address).await?.into_inner().0)
+}
+
+/// Retries until a server that `find_fallback` returns accepts the connection.
+async fn connect_to_fallback(
+    find_fallback: impl Fn() -> Option<RadioConfig>,
+    connector: &Connector,
+) -> (RadioConfig, TcpStream) {
+    let mut backoff = Backoff::new(get_timestamp(), RETRY_DELAYS);
+    tokio::time::sleep(FALLBACK_DELAY).await;
+    loop {
+        if let Some(server) = find_fallback()
+            && let Ok(stream) = open_stream(&server, connector).await
+        {
+            return (server, stream);
+        }
+        tokio::time::sleep(backoff.draw_delay(get_timestamp())).await;
     }
 }
 
