@@ -233,7 +233,7 @@ mod tests {
         // Replica 0's responders and silent phones, the requesting phone, and whether the move is permitted at once.
         let cases = [
             (0..0, 0..0, None, false),
-            (0..0, 0..8, None, false),
+            (0..0, 1..8, None, false),
             (8..9, 0..0, None, true),
             (8..9, 1..8, Some(0), false),
             (8..9, 0..8, Some(0), true),
