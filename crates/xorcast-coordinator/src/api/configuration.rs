@@ -135,7 +135,7 @@ pub async fn set_config(
             .any(|(server, _)| matches!(survey.find_missing_replacement(server), Some(Dependency::PhoneContact(_))));
     if !needs_idle_cluster {
         let origin = find_unreached_origin(&context, &survey, [&current, &next]).await;
-        match origin.or(find_unreached_replica(&context, &survey, [&current, &next]).await?) {
+        match origin.or(find_unreached_replica(&context, &survey, [&current, &next], phase).await?) {
             Some(server) if phase == Phase::Live => return Err(HttpError::for_wait(Dependency::PhoneContact(server))),
             server => needs_idle_cluster = server.is_some(),
         }

@@ -11,6 +11,7 @@ use futures_util::future::try_join_all;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
+use xorcast_api::Phase;
 use xorcast_net::{ClusterConfig, ClusterSurvey, ServerId, ServerRole};
 use xorcast_proto::{CellId, PhoneId};
 
@@ -56,6 +57,7 @@ pub async fn find_unreached_replica(
     context: &Context,
     survey: &ClusterSurvey,
     [current, next]: [&ClusterConfig; 2],
+    phase: Phase,
 ) -> Result<Option<ServerId>, HttpError> {
     let moved_replica =
         survey.replicas.list_samples().find(|&(index, _)| current.coordinators[index] != next.coordinators[index]);
@@ -76,7 +78,7 @@ pub async fn find_unreached_replica(
     }))
     .await?;
     let has_open_request = |phone| context.venue.read_state().has_open_request(phone);
-    let cell = find_blocking_cell(current, &results, moved_index, has_open_request);
+    let cell = find_blocking_cell(current, &results, moved_index, phase, has_open_request);
     let Some(index) = cell.and_then(|cell| list_replacements(current, cell, moved_index).next()) else {
         return Ok(None);
     };
@@ -131,15 +133,19 @@ fn find_blocking_cell(
     config: &ClusterConfig,
     results: &[ProbeResult],
     moved_index: usize,
+    phase: Phase,
     has_open_request: impl Fn(PhoneId) -> bool,
 ) -> Option<CellId> {
     let dependent_phones = list_dependent_phones(config, results, moved_index);
     find_dependent_cell(&results[moved_index].responders, &dependent_phones, &has_open_request)
-        .or_else(|| find_silent_cell(config, results, moved_index, &has_open_request))
+        // In other phases, a blocked move refuses all new requests, which a suspended app must not cause.
+        .or_else(|| {
+            (phase == Phase::Live).then(|| find_silent_cell(config, results, moved_index, &has_open_request))?
+        })
 }
 
-/// Returns the cell of a silent phone of `moved_index` if no phone of that cell has answered a replacement, or if the
-/// phone has an open request and no connection to a replacement.
+/// Returns the cell of a silent phone of `moved_index` that has no connection to a replacement, if it has an open
+/// request, or if no phone of that cell has answered a replacement.
 fn find_silent_cell(
     config: &ClusterConfig,
     results: &[ProbeResult],
@@ -153,8 +159,8 @@ fn find_silent_cell(
         let reaches_replacement = list_replacements(config, cell, moved_index).any(|index| {
             let ProbeResult { responders, silent_phones } = &results[index];
             responders.contains_key(phone)
-                || (answering_cells[index].contains(&cell)
-                    && (silent_phones.contains_key(phone) || !has_open_request(*phone)))
+                || silent_phones.contains_key(phone)
+                || (answering_cells[index].contains(&cell) && !has_open_request(*phone))
         });
         (!reaches_replacement && silent_phone.silence_duration < SILENCE_TIMEOUT).then_some(cell)
     })
@@ -204,7 +210,7 @@ mod tests {
         requesting_phone: Option<u64>,
     ) -> bool {
         let results = phone_ids.map(|ids| create_result(ids, 0..0, Duration::ZERO));
-        check_results(replicas_per_phone, results, requesting_phone)
+        check_results(replicas_per_phone, results, Phase::Live, requesting_phone)
     }
 
     fn create_result(responder_ids: Range<u64>, silent_ids: Range<u64>, silence_duration: Duration) -> ProbeResult {
@@ -219,12 +225,13 @@ mod tests {
     fn check_results(
         replicas_per_phone: Option<usize>,
         results: [ProbeResult; 3],
+        phase: Phase,
         requesting_phone: Option<u64>,
     ) -> bool {
         let topology = Topology::allocate_loopback(3, 1, 40).unwrap();
         let config = ClusterSetup::generate(VenueParameters::reference(50), topology).unwrap().config;
         let config = ClusterConfig { replicas_per_phone, ..config };
-        find_blocking_cell(&config, &results, 1, |phone| Some(phone.0) == requesting_phone).is_none()
+        find_blocking_cell(&config, &results, 1, phase, |phone| Some(phone.0) == requesting_phone).is_none()
     }
 
     /// journal/bug-move-ignores-paused-phones.md. Phones 0 to 7 are silent at replica 1.
@@ -244,7 +251,8 @@ mod tests {
                 // With 2 replicas per phone, replica 2 does not serve cell 0.
                 let results = [(responder_ids.clone(), silent_ids.clone()), (0..0, 0..8), (0..8, 0..0)]
                     .map(|(responder_ids, silent_ids)| create_result(responder_ids, silent_ids, duration));
-                assert_eq!(check_results(Some(2), results, requesting_phone), expected, "case {index}, {duration:?}");
+                let actual = check_results(Some(2), results, Phase::Live, requesting_phone);
+                assert_eq!(actual, expected, "case {index}, {duration:?}");
             }
         }
     }
@@ -254,7 +262,37 @@ mod tests {
     #[should_panic(expected = "known bug: the move stops the only replica of an idle phone")]
     fn only_replica_of_a_suspended_idle_phone_does_not_move() {
         let results = [0..0, 0..1, 0..0].map(|silent_ids| create_result(1..8, silent_ids, PONG_TIMEOUT));
-        assert!(!check_results(None, results, None), "known bug: the move stops the only replica of an idle phone");
+        assert!(
+            !check_results(None, results, Phase::Live, None),
+            "known bug: the move stops the only replica of an idle phone"
+        );
+    }
+
+    /// journal/bug-move-ignores-paused-phones.md. Phones 0 to 7 are suspended, and have just been cut from replica 0.
+    #[test]
+    #[should_panic(expected = "known bug: a suspended phone's dead connection counts")]
+    fn dead_connections_of_suspended_phones_permit_no_move() {
+        let results = [0..8, 0..8, 0..0].map(|silent_ids| create_result(0..0, silent_ids, PONG_TIMEOUT));
+        let is_permitted = check_results(Some(2), results, Phase::Live, None);
+        assert!(!is_permitted, "known bug: a suspended phone's dead connection counts");
+    }
+
+    /// journal/bug-waking-phones-block-move.md. The only phone of the cell has just been suspended again.
+    #[test]
+    fn suspended_phone_that_is_connected_to_every_replica_delays_no_move() {
+        for requesting_phone in [None, Some(0)] {
+            let results = [(); 3].map(|()| create_result(0..0, 0..1, PONG_TIMEOUT));
+            assert!(check_results(None, results, Phase::Live, requesting_phone), "{requesting_phone:?}");
+        }
+    }
+
+    /// journal/bug-suspended-phone-pauses-admission.md. Replica 0 has restarted if it has no silent phone.
+    #[test]
+    fn suspended_phone_blocks_no_move_outside_a_match() {
+        for silent_ids in [0..1, 0..0] {
+            let results = [silent_ids.clone(), 0..1, 0..0].map(|ids| create_result(0..0, ids, PONG_TIMEOUT));
+            assert!(check_results(Some(2), results, Phase::Placement, Some(0)), "{silent_ids:?}");
+        }
     }
 
     /// journal/bug-move-stops-only-reachable-replica.md
