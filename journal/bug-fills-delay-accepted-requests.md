@@ -2,12 +2,34 @@
 
 State: open
 
+The finder's case is fixed. A sustained load of fetches, and a fetch that is short against the fills' buffers, remain.
+
 An independent model tester (core) found this with 77 filling phones, a cap of 3 Mbit/s, and two origins with links of 6 Mbit/s. Three accepted requests took 42 to 71 s.
 Without the fill, or with the same fill in `live`, they took at most 7.8 s.
 
-**Cause.** In `placement`, fills bypass the pacer. On a saturated link, a rescue gets one TCP connection's share, although admission has booked it against the whole cap.
+**Cause.** In `placement`, fills bypass the pacer. On a saturated link, a rescue got one TCP connection's share, although admission had booked it against the whole cap.
 
-**No fix was tried.** While a rescue waits, the lease holder would have to pace free fills at the lowest priority, which the pacer does only for grants.
-Simply pausing them would let one phone that does not read stop an origin's fills. Their buffered bytes [would still leave](bug-free-fills-outlast-kickoff.md).
+**Fix.** An origin stops writing to the sockets of free fills and editors' downloads for twice the cap's time that its fetches use (free_responses.rs). `TCP_NOTSENT_LOWAT` bounds
+what those sockets still send. A pause depends on bytes sent, so a phone that does not read cannot prolong it. Pauses take at most half of the time, after a first one of up to 24 s,
+so no load starves the fill or reaches a phone's read timeout.
 
-**Test.** `known_bugs::fills_in_the_placement_yield_to_rescues` in crates/xorcast-origin is expected to fail. It shows the missing priority, and has no slow link.
+| Pause, in multiples of the cap's time | Slowest request in the finder's script | With `--home` |
+| --- | --- | --- |
+| None | 64 s | Not run |
+| 1.25, for rescues only (not kept: a rescue waits behind its connection's spare bytes) | 20 s, 59 s | 42 s |
+| 1.25, for all fetches | 8.7 s, 8.9 s | 20 s |
+| 2, for all fetches, with the budget | 9.1 s, 9.6 s, 8.4 s | 9.0 s |
+
+**Cost.** The lease holder's fill loses twice the share of the cap that fetches use, and at most half, even if its link has room for both. With a request every 20 s in the finder's venue, the holder's link stayed 97% busy, and the two accepted requests took 7.3 and 24.5 s instead of 37 and 78 s.
+The benchmark `fill_pieces` shows no change beyond its noise.
+
+**Remainder.** Only the first has a test.
+
+- Once fetches have used more than a quarter of the cap for long enough to exhaust the budget, pauses have gaps, and requests can be late as before.
+- The fills' sockets drain during the pause, about 64 kB each. A fetch whose pause ends before that gains little. That is the usual case for a single request beside thousands of fills under a large cap.
+- An origin without the lease does not pause, which matters if the origins share a link. Systems other than Linux have no limit on unsent bytes.
+
+A complete fix would hold the fills just below the link's rate, which the origin does not know.
+
+**Tests.** In crates/xorcast-origin, `free_responses::fills_in_the_placement_yield_to_rescues` was the expected failure. Its module also covers editors and a phone that does not read,
+and src/free_responses.rs tests the budget. There, `fills_yield_while_fetches_use_the_whole_cap` is expected to fail.

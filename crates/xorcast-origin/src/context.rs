@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use xorcast_coding::SigningKey;
-use xorcast_net::ClusterConfig;
+use xorcast_net::{BulkGroup, ClusterConfig};
 
 use crate::access::AccessControl;
 use crate::collector::GarbageCollector;
@@ -26,6 +26,8 @@ pub struct Context {
     pub voter_probes: VoterProbes,
     pub disk_monitor: DiskMonitor,
     pub pacer: PacerHandle,
+    /// The connections whose latest response is outside the cap.
+    pub free_connections: BulkGroup,
     /// Upper bound on the bytes that this origin sends to open a fetch connection.
     pub handshake_bytes: u64,
     pub metrics: Metrics,

@@ -12,13 +12,14 @@ use axum::response::Response;
 use bytes::Bytes;
 use futures_util::stream::{self, StreamExt};
 use xorcast_api::Phase;
-use xorcast_net::{Scope, get_timestamp};
+use xorcast_net::{ConnectionHandle, Scope, get_timestamp};
 use xorcast_origin_client::protocol::PLAYBACK_HEADER;
 use xorcast_origin_core::VerifiedFill;
 use xorcast_proto::{FetchRejection, Hash};
 
 use crate::context::Context;
 use crate::fill::{FREE_CHUNK_BYTES, HTTP_HEADER_BYTES};
+use crate::free_responses::get_connection;
 use crate::http_error::{HttpError, parse_path_hash};
 use crate::pacer::{Command, PacedConnection};
 
@@ -30,6 +31,7 @@ pub async fn pace_download(
 ) -> Result<Response, HttpError> {
     let is_from_origin = context.access.authenticate_request(request.headers())?.scope == Scope::Origin;
     let offset = parse_range_start(request.headers());
+    let http_connection = get_connection(request.extensions()).cloned();
     let response = next.run(request).await;
     let size_bytes = response.headers().get(header::CONTENT_LENGTH).and_then(|value| value.to_str().ok()?.parse().ok());
     let Some(size_bytes) = size_bytes.filter(|_| !is_from_origin && response.status() == StatusCode::OK) else {
@@ -50,6 +52,7 @@ pub async fn pace_download(
         unsent_bytes: size_bytes - offset.unwrap_or(0),
         uncharged_header_bytes: HTTP_HEADER_BYTES + parts.headers.get(PLAYBACK_HEADER).map_or(0, HeaderValue::len),
         connection: None,
+        http_connection,
     };
     download.read_bytes(offset.unwrap_or(0), drop).await?;
     // A rejection of the first chunk becomes a status code.
@@ -78,6 +81,7 @@ struct Download {
     uncharged_header_bytes: usize,
     /// Has a fill of the unsent bytes. `None` in the placement phase.
     connection: Option<PacedConnection>,
+    http_connection: Option<ConnectionHandle>,
 }
 
 impl Download {
@@ -93,11 +97,16 @@ impl Download {
     async fn acquire_permit(&mut self) -> Result<usize, FetchRejection> {
         if self.context.access.get_phase() == Some(Phase::Placement) {
             (self.connection, self.uncharged_header_bytes) = (None, 0);
+            // The next phase paces the rest of the download, so it needs no reset.
+            self.http_connection
+                .iter()
+                .for_each(|connection| self.context.free_connections.add_connection(connection, false));
             return Ok(FREE_CHUNK_BYTES);
         }
         let connection = match &mut self.connection {
             Some(connection) => connection,
             None => {
+                self.http_connection.iter().for_each(ConnectionHandle::leave_bulk_group);
                 let connection = self.context.pacer.open_connection().await;
                 let command = Command::Fill {
                     connection: connection.id,

@@ -1,13 +1,13 @@
 //! Fills: a signature over the hashes of pieces for placement, followed by the pieces, by their hashes, or by nothing.
 //!
-//! In the placement phase any phone can download without limit. Otherwise a fill needs a grant, and its body is paced
-//! under the cap at the lowest priority.
+//! In the placement phase any phone can download without limit, except while fetches pause it. The end of that phase
+//! resets its connection. In another phase a fill needs a grant, and its body is paced under the cap at the lowest priority.
 
 use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::{Path, State};
-use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
+use axum::http::{Extensions, HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::stream::{self, StreamExt};
@@ -23,6 +23,7 @@ use xorcast_proto::{FetchRejection, Hash, PieceIndex};
 use crate::clip::StoredClip;
 use crate::codeword::Purpose;
 use crate::context::Context;
+use crate::free_responses::get_connection;
 use crate::http_error::{HttpError, parse_path_hash};
 use crate::pacer::{Command, PacedConnection};
 
@@ -35,6 +36,7 @@ pub async fn get_fill(
     State(context): State<Arc<Context>>,
     Path((encoding_hashes, resource_name, piece_lists)): Path<(String, String, String)>,
     headers: HeaderMap,
+    extensions: Extensions,
 ) -> Result<Response, HttpError> {
     let resource = FillResource::ALL.into_iter().find(|resource| resource.as_str() == resource_name);
     let resource = resource
@@ -59,14 +61,18 @@ pub async fn get_fill(
     let mut reader = BodyReader { clips, pieces: pieces.into_iter(), buffer, offset: 0 };
     // Damage in the first chunk becomes a status code. Later damage aborts the body.
     reader.fill_buffer(FREE_CHUNK_BYTES)?;
+    if capped_fill.is_none() {
+        context.metrics.free_fill_bytes.inc_by(reader.count_remaining() as u64);
+        // A phone with a grant takes a reset for a failure of this origin, and moves the lease.
+        let is_resettable = !headers.contains_key(FILL_GRANT_HEADER);
+        get_connection(&extensions)
+            .inspect(|connection| context.free_connections.add_connection(connection, is_resettable));
+    }
     let headers = [
         (header::CONTENT_TYPE, HeaderValue::from_static("application/octet-stream")),
         (header::CACHE_CONTROL, HeaderValue::from_static("private, max-age=31536000, immutable")),
         (header::CONTENT_LENGTH, reader.count_remaining().into()),
     ];
-    if capped_fill.is_none() {
-        context.metrics.free_fill_bytes.inc_by(reader.count_remaining() as u64);
-    }
     let body = match capped_fill {
         Some(fill) => pace_body(&context, fill.with_first_piece(&parts[0].0, parts[0].1[0]), reader).await?,
         None => Body::from_stream(stream::iter(std::iter::from_fn(move || {

@@ -18,6 +18,7 @@ use xorcast_origin_core::{LeaseRequest, PhoneContact};
 
 use crate::context::Context;
 use crate::download::pace_download;
+use crate::free_responses::get_connection;
 use crate::http_error::HttpError;
 use crate::pacer::{Command, LEASE_PATH};
 use crate::retained_clips::{STORED_FILES_PATH, list_stored_files, restart_retention};
@@ -75,6 +76,8 @@ pub fn build_router(context: Arc<Context>, origin_index: u8, token: &xorcast_net
 }
 
 async fn classify_connection(State(context): State<Arc<Context>>, request: Request, next: Next) -> Response {
+    // A client that sends a request has read the previous response.
+    get_connection(request.extensions()).inspect(|connection| connection.leave_bulk_group());
     classify_request(context.access.authenticate_request(request.headers()).ok(), request, next).await
 }
 

@@ -14,6 +14,7 @@ mod egress_log;
 mod fetch;
 mod file_handle;
 mod fill;
+mod free_responses;
 mod http;
 mod http_error;
 mod ingest;

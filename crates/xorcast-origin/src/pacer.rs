@@ -7,7 +7,8 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
-use xorcast_net::{Address, ConnectionClass, ConnectionHandle, get_timestamp, sleep_until};
+use tokio::time::Instant;
+use xorcast_net::{Address, BulkGroup, ConnectionClass, ConnectionHandle, get_timestamp, sleep_until};
 use xorcast_origin_client::protocol::send_request;
 use xorcast_origin_core::{
     CAP_LEASE_DURATION, CAP_LEASE_RENEWAL_INTERVAL, ConnectionId, LeaseRequest, Origin, OriginConfig, OriginOutput,
@@ -16,6 +17,7 @@ use xorcast_origin_core::{
 use xorcast_proto::{FetchRejection, OriginResponse, Priority, Timestamp};
 
 use crate::egress_log::EgressLog;
+use crate::free_responses::PauseSchedule;
 use crate::library_source::LibrarySource;
 use crate::lock_mutex;
 use crate::metrics::Metrics;
@@ -123,12 +125,20 @@ pub struct Pacer {
     connections: FxHashMap<ConnectionId, mpsc::Sender<OriginOutput>>,
     fetch_connections: FxHashMap<ConnectionId, ConnectionHandle>,
     voters: FxHashMap<Voter, watch::Sender<Option<LeaseRequest>>>,
+    free_connections: BulkGroup,
+    pause_schedule: PauseSchedule,
     egress_log: Option<EgressLog>,
     metrics: Metrics,
 }
 
 impl Pacer {
-    pub fn new(config: OriginConfig, source: LibrarySource, egress_log: Option<EgressLog>, metrics: Metrics) -> Self {
+    pub fn new(
+        config: OriginConfig,
+        source: LibrarySource,
+        free_connections: BulkGroup,
+        egress_log: Option<EgressLog>,
+        metrics: Metrics,
+    ) -> Self {
         let (command_sender, commands) = mpsc::channel(MAX_QUEUED_COMMANDS);
         let (disconnect_sender, disconnects) = mpsc::unbounded_channel();
         metrics.cap_bytes_per_second.set(config.cap_bytes_per_second as i64);
@@ -140,6 +150,8 @@ impl Pacer {
                 connection_count: Arc::default(),
                 phone_contact: Arc::default(),
             },
+            free_connections,
+            pause_schedule: PauseSchedule::new(Instant::now(), config.cap_bytes_per_second),
             origin: Origin::new(get_timestamp(), config, source),
             commands,
             disconnects,
@@ -200,6 +212,7 @@ impl Pacer {
                 Some(command) => self.handle_command(now, command, &mut outputs),
                 None => self.origin.handle_timeout(now, &mut outputs),
             }
+            self.pause_free_responses(&outputs);
             self.record_outputs(now, &outputs);
             outputs.drain(..).for_each(|output| self.deliver_output(output));
         }
@@ -242,6 +255,13 @@ impl Pacer {
                 Some(_) => ConnectionClass::Preemptible,
                 None => ConnectionClass::Idle,
             });
+        }
+    }
+
+    fn pause_free_responses(&mut self, outputs: &[OriginOutput]) {
+        let fetch_outputs = outputs.iter().filter(|output| matches!(output, OriginOutput::Send { .. }));
+        if let fetch_bytes @ 1.. = fetch_outputs.map(OriginOutput::charged_bytes).sum() {
+            self.free_connections.pause_until(self.pause_schedule.extend_pause(Instant::now(), fetch_bytes));
         }
     }
 

@@ -8,7 +8,7 @@ use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use xorcast_api::ApiClient;
 use xorcast_net::{
-    Acceptor, ClusterConfig, ConfigError, HttpsListener, OriginSecrets, ServerRole, build_https_client,
+    Acceptor, BulkGroup, ClusterConfig, ConfigError, HttpsListener, OriginSecrets, ServerRole, build_https_client,
     create_https_client_builder, serve_http,
 };
 use xorcast_origin_core::{OriginConfig, Voter};
@@ -102,12 +102,14 @@ impl OriginServer {
         let peer_addresses: Vec<_> = peers.clone().map(|(_, peer)| peer.http_address.clone()).collect();
         let library =
             Arc::new(Library::new(store, config.venue.geometry, origin_client.clone(), peer_addresses.clone()));
-        let access = Arc::new(AccessControl::new(config.clone(), &data_directory));
+        let free_connections = BulkGroup::default();
+        let access = Arc::new(AccessControl::new(config.clone(), &data_directory, free_connections.clone()));
         let memory = Arc::new(CatalogMemory::open(&data_directory, &config));
         let pacer_config =
             OriginConfig::new(&config.venue, origin_index as u8, origin_count, config.coordinators.len() as u8);
         let pacer_config = OriginConfig { config_revision: config.revision, ..pacer_config };
-        let mut pacer = Pacer::new(pacer_config, LibrarySource::new(library.clone()), egress_log, metrics.clone());
+        let source = LibrarySource::new(library.clone());
+        let mut pacer = Pacer::new(pacer_config, source, free_connections.clone(), egress_log, metrics.clone());
         let surveyor = Surveyor::default();
         for (index, peer) in peers {
             // Until it has caught up, this origin displaces no other. The replicas still elect it if it is alone.
@@ -141,6 +143,7 @@ impl OriginServer {
             collector: GarbageCollector::new(retention, memory.clone()),
             memory,
             pacer: pacer.handle.clone(),
+            free_connections,
             config,
             access,
             surveyor,

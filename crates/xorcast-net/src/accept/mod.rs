@@ -4,6 +4,7 @@
 //! descriptor, and evicts the least useful connection of any listener if there is none. No limit applies per address,
 //! because a venue's phones can share one.
 
+mod bulk;
 mod http;
 mod stream;
 mod table;
@@ -13,6 +14,7 @@ use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::time::Duration;
 
+pub use bulk::BulkGroup;
 pub use http::{ClientAddress, HttpListener, classify_request};
 use rustix::process::{Resource, getrlimit};
 pub use stream::AcceptedStream;

@@ -1,20 +1,29 @@
-//! A client's socket, which fails once its connection has been evicted.
+//! A client's socket, which fails once its connection has been evicted, and writes nothing while its group is paused.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use rustix::net::RecvFlags;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::time::{Instant, Sleep, sleep_until};
 
+use super::bulk::Membership;
 use super::{ConnectionClass, ConnectionHandle};
+
+/// `TCP_NOTSENT_LOWAT` of a connection in a [`super::BulkGroup`]. It bounds the data that still leaves during a pause.
+#[cfg(any(target_os = "linux", target_os = "android"))]
+const MAX_UNSENT_BULK_BYTES: u32 = 16 << 10;
 
 pub struct AcceptedStream {
     /// It is dropped first, so that the descriptor is free when the table learns of the closure.
     socket: TcpStream,
     registration: Registration,
     pub(super) has_written: bool,
+    has_unsent_limit: bool,
+    pause_timer: Option<Pin<Box<Sleep>>>,
 }
 
 struct Registration(ConnectionHandle);
@@ -30,7 +39,8 @@ impl From<TcpStream> for AcceptedStream {
         // A client that has waited in the backlog has sent its hello, and now waits for the server.
         let has_data = rustix::net::recv(&socket, &mut [0], RecvFlags::PEEK).is_ok();
         let class = if has_data { ConnectionClass::Queued } else { ConnectionClass::Silent };
-        Self { socket, registration: Registration(ConnectionHandle::register_connection(class)), has_written: false }
+        let registration = Registration(ConnectionHandle::register_connection(class));
+        Self { socket, registration, has_written: false, has_unsent_limit: false, pause_timer: None }
     }
 }
 
@@ -40,7 +50,7 @@ impl AcceptedStream {
     }
 
     /// Makes the connection fail when its data has been unacknowledged for `timeout`. Only Linux supports that.
-    pub fn set_user_timeout(&self, _timeout: std::time::Duration) {
+    pub fn set_user_timeout(&self, _timeout: Duration) {
         #[cfg(any(target_os = "linux", target_os = "android"))]
         drop(socket2::SockRef::from(&self.socket).set_tcp_user_timeout(Some(_timeout)));
     }
@@ -52,9 +62,30 @@ impl AcceptedStream {
 
     fn check_eviction(&self, is_writer: bool, context: &Context) -> io::Result<()> {
         if self.registration.0.poll_eviction(is_writer, context.waker()) {
+            if self.registration.0.is_reset() {
+                socket2::SockRef::from(&self.socket).set_linger(Some(Duration::ZERO))?;
+                return Err(io::Error::new(io::ErrorKind::ConnectionAborted, "reset with its bulk group"));
+            }
             return Err(io::Error::new(io::ErrorKind::ConnectionAborted, "evicted to admit another connection"));
         }
         Ok(())
+    }
+
+    /// Is pending while the connection's [`super::BulkGroup`] is paused.
+    fn poll_pause_end(&mut self, context: &mut Context) -> Poll<()> {
+        loop {
+            let Some(pause_end) = self.registration.0.lock_membership().as_ref().map(Membership::get_pause_end) else {
+                return Poll::Ready(());
+            };
+            if !std::mem::replace(&mut self.has_unsent_limit, true) {
+                #[cfg(any(target_os = "linux", target_os = "android"))]
+                drop(socket2::SockRef::from(&self.socket).set_tcp_notsent_lowat(MAX_UNSENT_BULK_BYTES));
+            }
+            let Some(pause_end) = pause_end.filter(|&pause_end| pause_end > Instant::now()) else {
+                return Poll::Ready(());
+            };
+            ready!(self.pause_timer.insert(Box::pin(sleep_until(pause_end))).as_mut().poll(context));
+        }
     }
 
     /// Waits for the client's first byte, or for the end of the stream.
@@ -85,6 +116,7 @@ impl AsyncWrite for AcceptedStream {
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
         self.check_eviction(true, context)?;
+        ready!(self.poll_pause_end(context));
         if !std::mem::replace(&mut self.has_written, true) {
             self.registration.0.set_class(ConnectionClass::Anonymous);
         }

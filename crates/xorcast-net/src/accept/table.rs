@@ -9,6 +9,8 @@ use std::time::{Duration, Instant};
 use futures_util::task::AtomicWaker;
 use tokio::sync::Notify;
 
+use super::bulk::Membership;
+
 /// What a connection is good for, least first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ConnectionClass {
@@ -48,7 +50,7 @@ type Table<T> = [BTreeMap<Key, T>; ConnectionClass::Active as usize];
 static TABLE: Mutex<Table<ConnectionHandle>> = Mutex::new([const { BTreeMap::new() }; _]);
 static CONNECTION_COUNT: AtomicU64 = AtomicU64::new(0);
 
-fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub(super) fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("no holder of the connection table panics")
 }
 
@@ -60,7 +62,11 @@ pub struct ConnectionHandle(Arc<Connection>);
 struct Connection {
     /// `None` once the connection has closed. It is locked before [`TABLE`].
     entry: Mutex<Option<(ConnectionClass, Key)>>,
+    /// It is locked after `entry`, and before the state of its group.
+    membership: Mutex<Option<Membership>>,
     is_evicted: AtomicBool,
+    /// The eviction also discards the socket's unsent data.
+    is_reset: AtomicBool,
     /// Of the reader and the writer.
     wakers: [AtomicWaker; 2],
     closure: Notify,
@@ -71,7 +77,9 @@ impl ConnectionHandle {
         let key = (Instant::now(), CONNECTION_COUNT.fetch_add(1, Ordering::Relaxed));
         let connection = Self(Arc::new(Connection {
             entry: Mutex::new(Some((class, key))),
+            membership: Mutex::new(None),
             is_evicted: AtomicBool::new(false),
+            is_reset: AtomicBool::new(false),
             wakers: Default::default(),
             closure: Notify::new(),
         }));
@@ -91,6 +99,37 @@ impl ConnectionHandle {
         table.get_mut(class as usize).map(|connections| connections.insert(*key, self.clone()));
     }
 
+    /// Replaces the connection's membership, unless it has closed. `create_membership` gets the connection's ID.
+    pub(super) fn join_bulk_group(&self, create_membership: impl FnOnce(u64) -> Membership) {
+        let entry = lock_mutex(&self.0.entry);
+        if let Some((_, (_, connection_id))) = *entry {
+            self.leave_bulk_group();
+            *self.lock_membership() = Some(create_membership(connection_id));
+        }
+    }
+
+    pub fn leave_bulk_group(&self) {
+        *self.lock_membership() = None;
+    }
+
+    pub(super) fn lock_membership(&self) -> MutexGuard<'_, Option<Membership>> {
+        lock_mutex(&self.0.membership)
+    }
+
+    pub(super) fn reset_connection(&self) {
+        self.0.is_reset.store(true, Ordering::Release);
+        self.signal_eviction();
+    }
+
+    pub(super) fn is_reset(&self) -> bool {
+        self.0.is_reset.load(Ordering::Acquire)
+    }
+
+    fn signal_eviction(&self) {
+        self.0.is_evicted.store(true, Ordering::Release);
+        self.0.wakers.iter().for_each(AtomicWaker::wake);
+    }
+
     /// Returns whether the connection has been evicted. If not, an eviction wakes `waker`.
     pub(super) fn poll_eviction(&self, is_writer: bool, waker: &Waker) -> bool {
         self.0.wakers[usize::from(is_writer)].register(waker);
@@ -101,6 +140,7 @@ impl ConnectionHandle {
         if let Some((class, key)) = lock_mutex(&self.0.entry).take() {
             lock_mutex(&TABLE).get_mut(class as usize).map(|connections| connections.remove(&key));
         }
+        self.leave_bulk_group();
         self.0.closure.notify_one();
     }
 
@@ -132,8 +172,7 @@ pub(super) fn evict_connection(max_class: ConnectionClass) -> Option<ConnectionH
     let class = select_evicted_class(&table, max_class, Instant::now())?;
     let (_, connection) = table[class as usize].pop_first()?;
     drop(table);
-    connection.0.is_evicted.store(true, Ordering::Release);
-    connection.0.wakers.iter().for_each(AtomicWaker::wake);
+    connection.signal_eviction();
     Some(connection)
 }
 

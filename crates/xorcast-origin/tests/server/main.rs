@@ -6,6 +6,7 @@ mod cluster;
 mod copies;
 mod delivery;
 mod downloads;
+mod free_responses;
 mod handover;
 mod health;
 mod known_bugs;

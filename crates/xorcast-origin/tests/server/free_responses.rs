@@ -1,0 +1,97 @@
+//! Fills in the placement phase, beside fetches and at the end of that phase.
+
+use std::time::Instant;
+
+use futures_util::future::join_all;
+use xorcast_net::{Connector, Scope, ServerRole};
+use xorcast_origin_client::protocol::MAX_RESPONSE_BYTES;
+
+use crate::cluster::*;
+use crate::delivery::format_fill_path;
+
+/// Starts 24 free fills of 960 kB, and awaits `end_placement` before it reads them. Returns whether the complete
+/// responses have exceeded the cap.
+pub async fn is_cap_exceeded_after(end_placement: impl AsyncFnOnce(&Cluster)) -> bool {
+    let cluster = Cluster::start(1).await;
+    let (clip, pieces) = (cluster.upload_clip(1_000_000).await, Vec::from_iter(0..2500));
+    let url = cluster.format_url(0, &format_fill_path(&clip.hash, &pieces));
+    let mut responses = Vec::new();
+    for _ in 0..24 {
+        let response = cluster.create_http_client(Scope::Phone(PHONE)).get(&url).send().await.unwrap();
+        responses.push(response.error_for_status().unwrap());
+    }
+    end_placement(&cluster).await;
+    let start = Instant::now();
+    let bodies = join_all(responses.into_iter().map(reqwest::Response::bytes)).await;
+    let received_bytes: usize = bodies.iter().flatten().map(|body| body.len()).sum();
+    // The cap is 1 MB/s, and the phones' own sockets hold less than 8 MB in total.
+    let max_bytes = 8e6 + 1e6 * start.elapsed().as_secs_f64();
+    received_bytes as f64 > max_bytes
+}
+
+#[tokio::test]
+async fn fills_from_the_placement_end_or_stay_under_the_cap_in_a_match() {
+    assert!(!is_cap_exceeded_after(Cluster::set_live_phase).await, "fills from the placement exceed the cap");
+}
+
+#[tokio::test]
+async fn open_fill_completes_without_the_replicas() {
+    let cluster = Cluster::start(1).await;
+    let (clip, pieces) = (cluster.upload_clip(1_000_000).await, Vec::from_iter(0..2500));
+    let url = cluster.format_url(0, &format_fill_path(&clip.hash, &pieces));
+    let response = cluster.create_http_client(Scope::Phone(PHONE)).get(url).send().await.unwrap();
+    cluster.state.lock().unwrap().policies[1..].fill(None);
+    wait_until(async || cluster.get_phase(0).await.is_none()).await;
+    assert!(response.bytes().await.unwrap().ends_with(&clip.encode_pieces(&pieces)));
+}
+
+#[tokio::test]
+async fn fills_in_the_placement_yield_to_rescues() {
+    let cluster = Cluster::start(1).await;
+    let (clip, pieces) = (cluster.upload_clip(1_000_000).await, Vec::from_iter(0..2500));
+    // These take the whole cap of 1 MB/s for 15 s.
+    let rescues = join_all((0..16).map(|_| cluster.fetch_pieces(0, &clip, &pieces)));
+    let fills = async {
+        wait_until(async || !cluster.read_egress_log(0).is_empty()).await;
+        for _ in 0..5 {
+            cluster.create_fill_client().download_pieces(&clip.hash, &pieces, None).await.unwrap();
+        }
+    };
+    tokio::select! {
+        results = rescues => assert!(results.iter().all(Result::is_ok)),
+        () = fills => panic!("fills do not yield to rescues"),
+    }
+}
+
+#[tokio::test]
+async fn fill_completes_beside_a_rescue_that_is_not_read() {
+    let cluster = Cluster::start(1).await;
+    let (clip, pieces) = (cluster.upload_clip(1_000_000).await, Vec::from_iter(0..2500));
+    let (config, token) = (&cluster.setup.config, cluster.setup.issue_token(Scope::Phone(PHONE)));
+    let connector = Connector::for_phone(config, ServerRole::Origin, token).unwrap();
+    let (_reader, mut writer) = connector.connect(&config.origins[0].fetch_address, MAX_RESPONSE_BYTES).await.unwrap();
+    writer.send(&cluster.build_fetch(&clip, &pieces)).await.unwrap();
+    wait_until(async || !cluster.read_egress_log(0).is_empty()).await;
+    let mut client = cluster.create_fill_client();
+    let download = tokio::time::timeout(TIMEOUT / 2, client.download_pieces(&clip.hash, &pieces, None));
+    assert!(download.await.unwrap().unwrap() == clip.encode_pieces(&pieces));
+}
+
+#[tokio::test]
+async fn editor_downloads_in_the_placement_yield_to_rescues() {
+    let cluster = Cluster::start(1).await;
+    let (clip, pieces) = (cluster.upload_clip(1_000_000).await, Vec::from_iter(0..2500));
+    let (publisher, path) = (cluster.create_publisher(), cluster.get_path(0, "download"));
+    // These take the whole cap of 1 MB/s for 6 s.
+    let rescues = join_all((0..6).map(|_| cluster.fetch_pieces(0, &clip, &pieces)));
+    let downloads = async {
+        wait_until(async || !cluster.read_egress_log(0).is_empty()).await;
+        for _ in 0..20 {
+            publisher.download_clip(&clip.to_catalog_entry(), &path).await.unwrap();
+        }
+    };
+    tokio::select! {
+        results = rescues => assert!(results.iter().all(Result::is_ok)),
+        () = downloads => panic!("editors' downloads do not yield to rescues"),
+    }
+}
