@@ -4,7 +4,7 @@ State: fixed
 
 An independent model tester (servers) found this regression of [an earlier fix](bug-phones-keep-lost-radio-address.md) on real processes.
 
-**Symptom.** A restore loses a radio's move, and the earlier host drops packets. After each restart of the moved radio, phones have no radio for 10.1 s instead of 0.3 s, even once the cluster has recovered the move.
+**Symptom.** A restore loses a radio's move, and the earlier host drops packets. After each restart of the moved radio, phones have no radio for 10.1 s instead of 0.3 s, even once the cluster has recovered the move. With `tolerated_cell_outages = 0` and slow links, up to 26 of 60 accepted requests were late.
 
 **Cause.** `connect_with_fallback` tried the two addresses in turn, so an attempt on the unreachable one delayed the other by `HANDSHAKE_TIMEOUT`.
 
