@@ -346,4 +346,30 @@ mod tests {
         client.delete(&second_url).send().await.unwrap().error_for_status().unwrap();
         assert_eq!(weak_buffer.strong_count(), 0, "the clip is held after the DELETE of each URL");
     }
+
+    /// journal/bug-delete-unpins-other-request.md
+    #[tokio::test]
+    async fn url_stays_pinned_after_its_retention_although_another_one_has_been_deleted() {
+        let (gateway, listener) = Gateway::bind(0, Geometry::for_clip_size(1 << 20)).unwrap();
+        tokio::spawn(gateway.clone().serve(listener, EmptySource(gateway.clone())));
+        let (buffer, client) = (Arc::new(MemoryBuffer::default()), xorcast_net::build_loopback_client());
+        buffer.write_at(0, b"goal").unwrap();
+        let first_url = complete_request(&gateway, 1, buffer.clone()).await;
+        let second_url = complete_request(&gateway, 2, buffer.clone()).await;
+        drop(buffer);
+        // This request has another copy, to which the pin moves.
+        let buffer = Arc::new(MemoryBuffer::default());
+        buffer.write_at(0, b"goal").unwrap();
+        let third_url = complete_request(&gateway, 3, buffer.clone()).await;
+        let weak_buffer = Arc::downgrade(&buffer);
+        drop(buffer);
+        (1..=3).for_each(|serial| gateway.end_retention(RequestSerial(serial)));
+
+        for url in [&first_url, &first_url, &third_url] {
+            client.delete(url).send().await.unwrap().error_for_status().unwrap();
+            assert_eq!(client.head(&second_url).send().await.unwrap().status(), 200);
+        }
+        client.delete(&second_url).send().await.unwrap().error_for_status().unwrap();
+        assert_eq!(weak_buffer.strong_count(), 0, "the clip is held after the DELETE of each URL");
+    }
 }

@@ -103,7 +103,8 @@ impl Gateway {
     pub(crate) fn retain_clip(&self, serial: RequestSerial, clip_id: &str, clip: Clip) {
         let (clip_id, data) = (clip_id.to_owned(), VersionData::Buffer(clip.buffer.clone(), clip.duration));
         self.pins.replace_data(clip.version, &data);
-        drop(self.pins.acquire_pin(Pin { kind: PinKind::Retained, clip_id, version: clip.version, data }));
+        let pin = Pin { kind: PinKind::Retained, clip_id, version: clip.version, data };
+        drop(self.pins.acquire_pin_for_request(pin, Some(serial)));
         self.pins.recent_clips.lock().insert(serial, clip);
     }
 

@@ -4,7 +4,7 @@
 //! has left a clip. A pin therefore lasts until a timeout, a limit, a takedown or a `DELETE`. The limits evict the least
 //! recently read pin, and never one that has a reader.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,7 +36,7 @@ pub(super) enum PinKind {
     Download,
     /// A version whose listed URL a player has read, or has been redirected to.
     Version,
-    /// A completed request of the console. It does not admit the reads of the listed URL.
+    /// The console's completed requests for a version. It does not admit the reads of the listed URL.
     Retained,
     /// A request of `/streams/{id}` whose response has ended. Like that response, it lasts through a takedown, and its
     /// download does not count as idle. It has the ID that the stream's URL names.
@@ -70,6 +70,8 @@ struct Entry {
     /// Each reader has a [`PinGuard`] with a reference.
     pin: Arc<Pin>,
     released_at: Timestamp,
+    /// The console's requests that share a [`PinKind::Retained`] pin, and whose URLs have had no `DELETE`.
+    request_serials: BTreeSet<RequestSerial>,
 }
 
 impl Entry {
@@ -101,8 +103,8 @@ impl Drop for PinGuard {
         let (pin, mut entries) =
             (self.pin.take().expect("only the destructor takes the pin"), self.pins.entries.lock());
         if let Some(index) = entries.iter().position(|entry| Arc::ptr_eq(&entry.pin, &pin)) {
-            entries.remove(index);
-            entries.push(Entry { pin, released_at: get_timestamp() });
+            let request_serials = entries.remove(index).request_serials;
+            entries.push(Entry { pin, released_at: get_timestamp(), request_serials });
             self.pins.releases.notify_one();
         }
     }
@@ -143,24 +145,29 @@ impl Pins {
     }
 
     /// Adds `pin`, unless its version has an intact pin of its kind.
-    pub fn acquire_pin(self: &Arc<Self>, mut pin: Pin) -> PinGuard {
+    pub fn acquire_pin(self: &Arc<Self>, pin: Pin) -> PinGuard {
+        self.acquire_pin_for_request(pin, None)
+    }
+
+    /// Like [`Self::acquire_pin`]. The pin then outlasts [`Self::release_request`] of any request other than `serial`.
+    pub fn acquire_pin_for_request(self: &Arc<Self>, mut pin: Pin, serial: Option<RequestSerial>) -> PinGuard {
         let _new_data = pin.data.clone();
         let (_data, mut entries) = self.lock_entries();
         let mut intact_pins = entries.iter().map(|entry| &entry.pin).filter(|other| other.data.get_error().is_none());
         if let Some(other) = intact_pins.find(|other| other.shares_data_with(&pin)) {
             pin.data = other.data.clone();
         }
-        let is_equivalent = |other: &&Arc<Pin>| {
+        let is_equivalent = |Entry { pin: other, .. }: &Entry| {
             (other.kind, &other.clip_id, other.version) == (pin.kind, &pin.clip_id, pin.version)
                 && other.data.get_error().is_none()
         };
-        let pin = entries.iter().map(|entry| &entry.pin).find(is_equivalent).cloned().unwrap_or_else(|| {
-            let pin = Arc::new(pin);
-            entries.push(Entry { pin: pin.clone(), released_at: get_timestamp() });
+        let index = entries.iter().position(is_equivalent).unwrap_or_else(|| {
+            entries.push(Entry { pin: Arc::new(pin), released_at: get_timestamp(), request_serials: BTreeSet::new() });
             self.insertions.notify_one();
-            pin
+            entries.len() - 1
         });
-        PinGuard { pin: Some(pin), pins: self.clone() }
+        entries[index].request_serials.extend(serial);
+        PinGuard { pin: Some(entries[index].pin.clone()), pins: self.clone() }
     }
 
     /// Makes the pins of `version` hold `data` instead of another copy, which can be damaged.
@@ -169,7 +176,7 @@ impl Pins {
             if entry.pin.version == version && entry.pin.data.is_complete() && !entry.pin.data.shares_buffer_with(data)
             {
                 let pin = Arc::new(Pin { data: data.clone(), ..Pin::clone(&entry.pin) });
-                *entry = Entry { pin, released_at: get_timestamp() };
+                (entry.pin, entry.released_at) = (pin, get_timestamp());
             }
         }
         self.releases.notify_one();
@@ -184,6 +191,19 @@ impl Pins {
     pub fn release_pins(&self, key: VersionKey, is_released: impl Fn(PinKind) -> bool) {
         let (_data, mut entries) = self.lock_entries();
         entries.retain(|Entry { pin, .. }| !(key.matches(&pin.version) && is_released(pin.kind)));
+    }
+
+    /// Ends the retention of the console's request `serial`, and releases its pin unless another request shares it.
+    pub fn release_request(&self, key: VersionKey, serial: RequestSerial) {
+        self.recent_clips.lock().remove(&serial);
+        let (_data, mut entries) = self.lock_entries();
+        entries.retain_mut(|Entry { pin, request_serials, .. }| {
+            if pin.kind != PinKind::Retained || !key.matches(&pin.version) {
+                return true;
+            }
+            request_serials.remove(&serial);
+            !request_serials.is_empty()
+        });
     }
 
     /// Runs until the future is dropped.
@@ -278,7 +298,7 @@ mod tests {
         let data = VersionData::Buffer(crate::create_buffer(directory.path(), size_bytes).unwrap(), None);
         let pin = Arc::new(Pin { kind: PinKind::Retained, clip_id: String::new(), version, data });
         let entries = &phone.driver.gateway.pins.entries;
-        entries.lock().push(Entry { pin, released_at: Timestamp(0) });
+        entries.lock().push(Entry { pin, released_at: Timestamp(0), request_serials: BTreeSet::new() });
         assert!(xorcast_phone_core::Storage::release_clip(&*phone.driver.storage));
         assert!(entries.lock().is_empty());
     }

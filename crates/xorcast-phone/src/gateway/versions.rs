@@ -26,7 +26,8 @@ pub(super) async fn serve_version(
     let stream_kind = parse_stream_id(path).map(PinKind::Stream);
     if request.method == Method::DELETE {
         if let Some(serial) = parse_request_serial(path) {
-            context.pins.recent_clips.lock().remove(&serial);
+            context.pins.release_request(key, serial);
+            return Ok(build_empty_response());
         }
         context.pins.release_pins(key, |kind| match stream_kind {
             Some(stream_kind) => kind == stream_kind,
