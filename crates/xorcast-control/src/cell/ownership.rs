@@ -19,6 +19,9 @@ const MAX_HOLD_DOWN: Duration = Duration::from_secs(64);
 const STABLE_TERM_DURATION: Duration = Duration::from_secs(10);
 /// A cell moves back when this share of its current planner's phones have answered a probe.
 const MOVE_BACK_ANSWER_SHARE: f64 = 0.9;
+/// After a replica has lost a cell although it was preferred, a move back needs every phone for this long. It exceeds
+/// [`MINORITY_CLAIM_INTERVAL`], so that a phone that a later move back omits can revert it at once.
+const ALL_PHONES_REQUIRED_DURATION: Duration = Duration::from_secs(180);
 /// Long enough for the broadcast to a crowded cell.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 /// A replica's busy cells move back this far apart.
@@ -117,6 +120,8 @@ pub(super) struct Ownership {
     /// The connected phones that have sent a `Status` since this replica lost the cell although it was preferred.
     /// Any other phone may have caused that takeover, so the cell does not move back without it.
     confirmed_phones: Option<FxHashSet<PhoneId>>,
+    /// A planner counts a phone that has left silently for minutes, so `confirmed_phones` may never reach its count.
+    confirmations_expire_at: Timestamp,
     unresponsive_reports: Reports,
     /// The phone and the arrival time of a `Request` that this replica has received without planning.
     unanswered_request: Option<(PhoneId, Timestamp)>,
@@ -150,6 +155,7 @@ impl Ownership {
             congestion_ignored_until: now,
             probe: None,
             confirmed_phones: None,
+            confirmations_expire_at: now,
             unresponsive_reports: Reports::default(),
             unanswered_request: None,
             superseded_reports: Reports::default(),
@@ -352,6 +358,7 @@ impl Ownership {
 
     fn poll_move_back(&mut self, now: Timestamp, planner: PlannerSummary) -> Option<Decision> {
         self.probe.take_if(|probe| now >= probe.expires_at);
+        self.confirmed_phones.take_if(|_| now >= self.confirmations_expire_at);
         if let Some(probe) = &self.probe {
             let required_count = MOVE_BACK_ANSWER_SHARE * f64::from(planner.phone_count);
             let has_all_phones =
@@ -390,6 +397,7 @@ impl Ownership {
         self.own_epoch = None;
         self.waiting_since = now;
         self.confirmed_phones = self.view.is_preferred.then(FxHashSet::default);
+        self.confirmations_expire_at = now + ALL_PHONES_REQUIRED_DURATION;
         Decision::Resign
     }
 }

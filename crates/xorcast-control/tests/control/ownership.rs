@@ -643,6 +643,48 @@ fn cell_moves_back_only_when_its_reporter_reaches_the_preferred_replica() {
     assert_eq!(cluster.list_planners(0), [0]);
 }
 
+/// See journal/bug-churn-keeps-cell-on-standby.md.
+#[test]
+fn cell_moves_back_although_its_standby_always_counts_a_departed_phone() {
+    let mut cluster = take_over_for_one_phone();
+    cluster.connect_phone(0, 0);
+    // Each phone leaves silently. A probe ends its connection to replica 0, and only a later keepalive the others.
+    for step in 0..8 {
+        let (departed_phone, returned_phone) = (1 + step % 2, 2 - step % 2);
+        let session = cluster.nodes[0].sessions.remove(&departed_phone).unwrap();
+        cluster.close_session(session, 0);
+        (0..3).for_each(|replica| _ = cluster.connect_phone(returned_phone, replica));
+        cluster.advance_ms(30_000);
+    }
+    assert_eq!(cluster.list_planners(0), [0]);
+}
+
+/// See journal/bug-churn-keeps-cell-on-standby.md.
+#[test]
+fn reporter_reverts_a_late_move_back_with_one_request() {
+    let mut cluster = take_over_for_one_phone();
+    assert!((0..240).any(|_| {
+        cluster.advance_ms(1000);
+        cluster.list_planners(0) == [0]
+    }));
+    cluster.send_request(0, 1, "clip-20");
+    cluster.advance_ms(2000);
+    assert_eq!(cluster.list_planners(0), [1]);
+}
+
+/// Open bug: journal/bug-move-back-strands-phones.md.
+#[test]
+#[should_panic(expected = "known bug: another phone counts in place of the reporter")]
+fn reporter_keeps_a_planner_when_another_phone_does_not_reach_the_standby() {
+    let mut cluster = take_over_for_one_phone();
+    let session = cluster.nodes[1].sessions.remove(&1).unwrap();
+    cluster.close_session(session, 1);
+    cluster.advance_ms(10_000);
+    cluster.send_request(0, 1, "clip-20");
+    cluster.advance_ms(2000);
+    assert_ne!(cluster.list_planners(0), [0], "known bug: another phone counts in place of the reporter");
+}
+
 /// Restarts replica 0, to which phone 0 does not connect. Returns the planners of cell 0 after that phone's request.
 fn request_after_restart(mut cluster: Cluster) -> Vec<usize> {
     cluster.nodes[0] = cluster.create_node(0);
