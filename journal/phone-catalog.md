@@ -12,7 +12,7 @@ A feed needs 600 titles and posters at halftime. As a clip, a 7.7 kB poster took
 
 The coordinator's link is not free: 40,000 phones that each fetch 10 MB take 400 GB. They do so only outside a match, while
 they may fill. During one, a phone fetches what its app shows, with at most 256 KiB in flight, because orders use the same connection.
-Its requests stay at half of the replica's limit per phone, which would otherwise pause that phone's progress reports too. They [yield to a request that is behind](bug-posters-delay-accepted-request.md).
+Its requests stay at half of the replica's limit per phone, which would otherwise pause that phone's progress reports too.
 
 A new phone in a live match, with 600 posters of 17 kB, on loopback, with the machine's load at 80 on 32 cores:
 

@@ -85,10 +85,15 @@ pub enum RadioBackEnd {
 impl PhoneOptions {
     /// Returns the options of a phone whose cluster does not run.
     pub(crate) fn new_offline(data_directory: &std::path::Path) -> Self {
+        Self::new_offline_with_setup(data_directory).0
+    }
+
+    /// Like [`Self::new_offline`], and also returns the cluster's keys.
+    pub(crate) fn new_offline_with_setup(data_directory: &std::path::Path) -> (Self, xorcast_net::ClusterSetup) {
         let venue = xorcast_proto::VenueParameters::reference(50);
         let topology = xorcast_net::Topology::allocate_loopback(3, 1, venue.cell_count).unwrap();
         let setup = xorcast_net::ClusterSetup::generate(venue, topology).unwrap();
         let token = setup.issue_token(xorcast_net::Scope::Phone(xorcast_proto::PhoneId(1)));
-        Self::new(setup.config, token, data_directory.to_owned(), CellId(0), 0)
+        (Self::new(setup.config.clone(), token, data_directory.to_owned(), CellId(0), 0), setup)
     }
 }

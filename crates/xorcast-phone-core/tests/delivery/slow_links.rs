@@ -72,7 +72,7 @@ fn grant_ends_when_every_origin_stays_silent() {
     }
 }
 
-/// journal/bug-posters-delay-accepted-request.md
+/// journal/bug-own-fill-delays-request.md
 #[test]
 fn request_needs_the_downlink_only_while_its_fetch_is_behind() {
     let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 20));

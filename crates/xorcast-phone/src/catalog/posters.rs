@@ -1,7 +1,7 @@
 //! Fetches posters: all of them while the phone may fill outside a match, and otherwise those that the app asks for.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,8 +21,6 @@ const MAX_IN_FLIGHT_BYTES: usize = 4 * MAX_POSTER_BYTES;
 const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(4);
 /// A read tries each connected replica, and gives up only after this many attempts.
 const MIN_ATTEMPT_COUNT: usize = 3;
-/// A poster that yields to an accepted request tests at this interval whether it still must.
-const DOWNLINK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const PREFETCH_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 /// The storage for posters is reserved in these steps, so that few changes of the catalog change the cache's quota.
 const RESERVATION_STEP_BYTES: u64 = 1 << 20;
@@ -31,7 +29,6 @@ pub(super) struct PosterRequests {
     receivers: Mutex<BTreeMap<Hash, Vec<oneshot::Sender<Bytes>>>>,
     in_flight_bytes: Arc<Semaphore>,
     next_request_at: Mutex<Instant>,
-    is_downlink_needed: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
 }
 
 impl Default for PosterRequests {
@@ -40,7 +37,6 @@ impl Default for PosterRequests {
             receivers: Mutex::default(),
             in_flight_bytes: Semaphore::new(MAX_IN_FLIGHT_BYTES).into(),
             next_request_at: Mutex::new(Instant::now()),
-            is_downlink_needed: OnceLock::new(),
         }
     }
 }
@@ -54,9 +50,6 @@ impl PosterRequests {
     }
 
     async fn register_request(&self, hash: Hash) -> oneshot::Receiver<Bytes> {
-        while self.is_downlink_needed.get().is_some_and(|is_needed| is_needed()) {
-            tokio::time::sleep(DOWNLINK_POLL_INTERVAL).await;
-        }
         let request_at = {
             let mut next_request_at = self.next_request_at.lock();
             let request_at = Instant::now().max(*next_request_at);
@@ -84,11 +77,6 @@ impl Catalog {
             }
         };
         Ok(Some(Poster { media_type: poster.media_type, data }))
-    }
-
-    /// No poster is requested while `is_downlink_needed` returns `true`.
-    pub(crate) fn set_downlink_condition(&self, is_downlink_needed: impl Fn() -> bool + Send + Sync + 'static) {
-        self.0.poster_requests.is_downlink_needed.get_or_init(|| Box::new(is_downlink_needed));
     }
 
     /// Returns the part of the quota that the listing's posters take.
@@ -182,28 +170,37 @@ impl State {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicUsize, Ordering};
-
-    use xorcast_net::split_stream;
-    use xorcast_proto::{MediaType, PhoneMessage, ReplicaIndex};
+    use xorcast_coding::{build_manifest, hash_encoding};
+    use xorcast_net::{MessageReader, split_stream};
+    use xorcast_phone_core::Output;
+    use xorcast_proto::{
+        Acceptance, Accepted, CellId, ContentId, CoordinatorMessage, Epoch, Grant, GrantSerial, MediaType, PhoneId,
+        PhoneMessage, Priority, ReplicaIndex, RequestId, RequestSerial,
+    };
 
     use super::*;
     use crate::PhoneOptions;
+    use crate::driver::Driver;
     use crate::request::Registry;
     use crate::storage::DiskStorage;
 
     const POSTER: ListedPoster = ListedPoster { hash: [1; 32], size_bytes: 1000, media_type: MediaType::Jpeg };
 
+    /// Returns the replica's end of the connection.
+    fn connect_replica(catalog: &Catalog) -> MessageReader {
+        let (phone_stream, replica_stream) = tokio::io::duplex(1024);
+        let ((_, writer), (reader, _)) = (split_stream(phone_stream, 1024), split_stream(replica_stream, 1024));
+        catalog.set_replica_sender(ReplicaIndex(0), Some(writer.spawn_sender(1024)));
+        reader
+    }
+
     /// Starts to fetch [`POSTER`], and abandons that when a replica has received the request.
-    async fn abandon_fetch(is_downlink_needed: impl Fn() -> bool + Send + Sync + 'static) -> Catalog {
+    async fn abandon_fetch() -> Catalog {
         let directory = tempfile::tempdir().unwrap();
         let options = PhoneOptions::new_offline(directory.path());
         let storage = Arc::new(DiskStorage::open(directory.path(), 1024, String::new()).unwrap().0);
         let catalog = Catalog::open(&options, &storage, &Arc::new(Registry::new(String::new()))).await;
-        catalog.set_downlink_condition(is_downlink_needed);
-        let (phone_stream, replica_stream) = tokio::io::duplex(1024);
-        let ((_, writer), (mut reader, _)) = (split_stream(phone_stream, 1024), split_stream(replica_stream, 1024));
-        catalog.set_replica_sender(ReplicaIndex(0), Some(writer.spawn_sender(1024)));
+        let mut reader = connect_replica(&catalog);
         tokio::select! {
             biased;
             message = reader.receive::<PhoneMessage>() => {
@@ -216,21 +213,77 @@ mod tests {
 
     /// journal/bug-posters-delay-accepted-request.md
     #[tokio::test]
-    async fn poster_is_requested_only_after_the_downlink_is_free() {
-        let call_count = Arc::new(AtomicUsize::new(0));
-        let counter = call_count.clone();
-        abandon_fetch(move || counter.fetch_add(1, Ordering::Relaxed) < 3).await;
-        assert!(call_count.load(Ordering::Relaxed) > 3, "the poster was requested while the downlink was needed");
-    }
-
-    /// journal/bug-posters-delay-accepted-request.md
-    #[tokio::test]
     async fn abandoned_poster_counts_as_in_flight_until_its_response() {
-        let catalog = abandon_fetch(|| false).await;
+        let catalog = abandon_fetch().await;
         let requests = &catalog.0.poster_requests;
         assert_eq!(requests.in_flight_bytes.available_permits(), MAX_IN_FLIGHT_BYTES - POSTER.size_bytes as usize);
         requests.complete_requests(POSTER.hash, None);
         let all_permits = requests.in_flight_bytes.acquire_many(MAX_IN_FLIGHT_BYTES as u32);
         drop(tokio::time::timeout(Duration::from_secs(60), all_permits).await.expect("the permit is still held"));
+    }
+
+    /// Returns the driver of a phone that has an accepted request with an open fetch, of which no byte has arrived.
+    /// The phone's tasks have ended, so no timeout changes that state.
+    async fn start_fetch(directory: &std::path::Path, clip_bytes: usize) -> Arc<Driver> {
+        let (options, setup) = PhoneOptions::new_offline_with_setup(directory);
+        let driver = crate::Phone::start(options).await.unwrap().driver.clone();
+        driver.catalog.0.state.subscribe().wait_for(|state| state.is_stopped).await.unwrap();
+        let manifest = build_manifest(&vec![0; clip_bytes], setup.config.venue.geometry, None).unwrap();
+        let (encoding_hash, piece_count) = (hash_encoding(&manifest), manifest.source_piece_count);
+        let (phone, serial, content, replica) = (PhoneId(1), RequestSerial(1), ContentId(1), ReplicaIndex(0));
+        let (key, request) = (&setup.coordinator.signing_key, RequestId { phone, serial });
+        driver.update_delivery(|delivery, now, outputs| {
+            let deadline = now + setup.config.venue.get_deadline();
+            let rendition = Default::default();
+            let acceptance =
+                Acceptance { request, content, version: 1, rendition, encoding_hash, deadline, has_peering: false };
+            let accepted = Accepted {
+                acceptance: key.sign(acceptance),
+                manifest: Arc::new(setup.origin.signing_key.sign(manifest)),
+                media_type: Default::default(),
+                offer_piece_count: 0,
+                admitted_deficit: piece_count,
+            };
+            let (grant_serial, priority) = (GrantSerial(1), Priority::Rescue);
+            let grant = Grant { phone, serial: grant_serial, content, encoding_hash, piece_count, priority, deadline };
+            let epoch = Epoch { counter: Epoch::get_min_counter(now), replica };
+            delivery.handle_replica_connected(now, replica, outputs);
+            delivery.request_clip(now, serial, "goal".to_owned(), false, outputs);
+            for message in [
+                CoordinatorMessage::Announce { cell: CellId(0), epoch, sent_at: now },
+                CoordinatorMessage::Accepted(Box::new(accepted)),
+                CoordinatorMessage::Fetch {
+                    grant: Box::new(key.sign(grant)),
+                    pieces: (0..piece_count).map(|piece| piece as _).collect(),
+                },
+            ] {
+                delivery.handle_coordinator_message(now, replica, message, outputs);
+            }
+            assert!(outputs.iter().any(|output| matches!(output, Output::SendToOrigin { .. })), "expected a fetch");
+        });
+        driver
+    }
+
+    /// Open bug: journal/bug-posters-delay-accepted-request.md
+    #[tokio::test]
+    #[should_panic(expected = "known bug: posters take the link from an accepted request")]
+    async fn posters_leave_the_link_to_an_accepted_request() {
+        const POSTER_COUNT: usize = 16;
+        let (directory, data) = (tempfile::tempdir().unwrap(), Bytes::from(vec![0; MAX_POSTER_BYTES]));
+        let catalog = &start_fetch(directory.path(), POSTER_COUNT * data.len()).await.catalog;
+        let poster = ListedPoster { hash: hash_bytes(&data), size_bytes: data.len() as u32, ..POSTER };
+        let mut reader = connect_replica(catalog);
+        let answer_requests = async {
+            while reader.receive::<PhoneMessage>().await.is_ok() {
+                catalog.0.poster_requests.complete_requests(poster.hash, Some(data.clone()));
+            }
+        };
+        let fetch_posters = futures_util::future::try_join_all((0..POSTER_COUNT).map(|_| catalog.fetch_poster(poster)));
+        // The posters have as many bytes as the clip.
+        let are_all_fetched = tokio::select! {
+            result = tokio::time::timeout(Duration::from_secs(15), fetch_posters) => matches!(result, Ok(Ok(_))),
+            () = answer_requests => panic!("the replica's connection has ended"),
+        };
+        assert!(!are_all_fetched, "known bug: posters take the link from an accepted request");
     }
 }

@@ -178,7 +178,7 @@ impl Driver {
         request
     }
 
-    /// Returns a predicate that holds while posters and the fill must leave the link to an accepted request.
+    /// Returns a predicate that holds while the fill must leave the link to an accepted request.
     pub(super) fn build_downlink_condition(self: &Arc<Self>) -> impl Fn() -> bool + Send + Sync + use<> {
         let driver = Arc::downgrade(self);
         move || driver.upgrade().is_some_and(|driver| driver.delivery.lock().machine.needs_downlink(get_timestamp()))

@@ -151,7 +151,6 @@ impl Driver {
             gateway,
         });
         driver.apply_settings(|current| *current = settings);
-        driver.catalog.set_downlink_condition(driver.build_downlink_condition());
         let quota_driver = driver.clone();
         let reserve_bytes = move |poster_bytes| quota_driver.update_quota(|quota| quota.poster_bytes = poster_bytes);
         reserve_bytes(driver.catalog.count_reserved_bytes());
