@@ -659,17 +659,37 @@ fn cell_moves_back_although_its_standby_always_counts_a_departed_phone() {
     assert_eq!(cluster.list_planners(0), [0]);
 }
 
+/// Phone 0 sends a request, and reports its planner if no reply comes. Returns the planners of cell 0 after 1.9 s.
+fn request_and_report(cluster: &mut Cluster) -> Vec<usize> {
+    cluster.phones[0].inbox.clear();
+    cluster.send_request(0, 1, "clip-20");
+    cluster.advance_ms(500);
+    let is_accepted = cluster.phones[0].inbox.iter().any(|message| matches!(message, CoordinatorMessage::Accepted(_)));
+    report_unresponsive(cluster, usize::from(!is_accepted), 1400);
+    cluster.list_planners(0)
+}
+
 /// See journal/bug-churn-keeps-cell-on-standby.md.
 #[test]
 fn reporter_reverts_a_late_move_back_with_one_request() {
-    let mut cluster = take_over_for_one_phone();
-    assert!((0..240).any(|_| {
-        cluster.advance_ms(1000);
-        cluster.list_planners(0) == [0]
-    }));
-    cluster.send_request(0, 1, "clip-20");
-    cluster.advance_ms(2000);
-    assert_eq!(cluster.list_planners(0), [1]);
+    for (delay_ms, is_session_closed) in [(0, false), (5000, false), (0, true), (5000, true)] {
+        let mut cluster = take_over_for_one_phone();
+        if is_session_closed {
+            cluster.connect_phone(0, 0);
+            let session = cluster.nodes[0].sessions.remove(&0).unwrap();
+            cluster.close_session(session, 0);
+        }
+        assert!((0..2400).any(|_| {
+            cluster.advance_ms(100);
+            cluster.list_planners(0).contains(&0)
+        }));
+        cluster.advance_ms(delay_ms);
+        let planners = request_and_report(&mut cluster);
+        assert!(
+            matches!(planners[..], [1 | 2]),
+            "{planners:?} plan with delay_ms {delay_ms}, is_session_closed {is_session_closed}"
+        );
+    }
 }
 
 /// Open bug: journal/bug-move-back-strands-phones.md.
@@ -680,9 +700,7 @@ fn reporter_keeps_a_planner_when_another_phone_does_not_reach_the_standby() {
     let session = cluster.nodes[1].sessions.remove(&1).unwrap();
     cluster.close_session(session, 1);
     cluster.advance_ms(10_000);
-    cluster.send_request(0, 1, "clip-20");
-    cluster.advance_ms(2000);
-    assert_ne!(cluster.list_planners(0), [0], "known bug: another phone counts in place of the reporter");
+    assert_ne!(request_and_report(&mut cluster), [0], "known bug: another phone counts in place of the reporter");
 }
 
 /// Restarts replica 0, to which phone 0 does not connect. Returns the planners of cell 0 after that phone's request.
