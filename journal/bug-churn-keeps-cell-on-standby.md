@@ -14,3 +14,4 @@ With such a departure every two minutes, the standby always counted more phones,
 If the cell's default planner is down, the move back restarts the 30 s in which such a phone is ignored.
 
 **Tests.** `cell_moves_back_although_its_standby_always_counts_a_departed_phone` and `reporter_reverts_a_late_move_back_with_one_request` failed without the fix.
+On real processes, a phone that was cut off from replica 0 completed all 54 requests in 270 s, each within 2.4 s. That run did not record which replica planned.

@@ -7,6 +7,7 @@ An independent model tester (phones) sent two console requests for one version, 
 **Cause.** Both requests shared one pin, which any `DELETE` released. [Only the first 30 s](bug-console-clips-exhaust-disk-reserve.md) were kept per request.
 
 **Fix.** The pin records the serials of its requests, and lasts until the `DELETE` of each. Its timeout, the limits, a takedown and a full disk release it as before.
+The tester's script passes on real processes.
 
 **Cost.** One serial per request while the pin lasts.
 

@@ -14,7 +14,7 @@ An independent model tester (phones) found two regressions in plain use, so it w
 | The example fan page plays HLS at 0.76 Mbit/s over 4.5 Mbit/s, and the fan scrolls | 2.7 to 4.7 s played after 14 s | 14 s | Waiting poster reads presumably occupied the browser's 6 connections, so no segment was requested. |
 | 12 phones on an unlimited link request clips from an origin of 10 Mbit/s | A poster took 3.3 s | 0.01 s | A fetch that is queued at the origin uses no downlink, but counted. |
 
-Another attempt must measure the link instead of the request's progress, and must not hold a browser's connections.
+Without it, the same scripts play 13.9 s and read each poster within 0.03 s. Another attempt must measure the link instead of the request's progress, and must not hold a browser's connections.
 
 **Kept from it.** An abandoned read counts against the limit of 256 KiB in flight until its response or its timeout.
 
