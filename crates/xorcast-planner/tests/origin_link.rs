@@ -23,14 +23,18 @@ fn create_cell(origin_mbit_s: f64, source_piece_count: u32) -> MockCell {
     cell
 }
 
+fn measure_download_time(cell: MockCell, outage: Duration, step_piece_count: usize) -> Duration {
+    run_download(cell, outage, step_piece_count).0
+}
+
 /// Returns the time that a request needs if the link is down for `outage`, and then carries `step_piece_count` pieces
-/// in each step, in the order of their grants.
-fn measure_download_time(mut cell: MockCell, outage: Duration, step_piece_count: usize) -> Duration {
+/// in each step, in the order of their grants. Also returns the number of granted pieces.
+fn run_download(mut cell: MockCell, outage: Duration, step_piece_count: usize) -> (Duration, usize) {
     assert!(cell.request_clip(PHONE, ContentId(0)));
     let (spec, started_at) = (cell.open[0].spec.clone(), cell.now);
     let map = PieceMap::new(&Vec::from_iter(spec.segments.iter().map(|segment| segment.source_piece_count)));
     let mut deficits: Vec<_> = spec.segments.iter().map(|segment| segment.source_piece_count).collect();
-    let (mut pieces, mut outputs) = (PieceSet::default(), Vec::new());
+    let (mut pieces, mut outputs, mut granted_count) = (PieceSet::default(), Vec::new(), 0);
     // The time, serial and pieces of each open grant, and how many of those have arrived.
     let mut fetches: VecDeque<(Timestamp, GrantSerial, Vec<PieceIndex>, usize)> = VecDeque::new();
     while deficits.iter().any(|&deficit| deficit > 0) && cell.now < spec.deadline {
@@ -62,11 +66,12 @@ fn measure_download_time(mut cell: MockCell, outage: Duration, step_piece_count:
         cell.planner.handle_timeout(now, &mut outputs);
         for output in outputs.drain(..) {
             if let PlannerOutput::Grant { grant, pieces } = output {
+                granted_count += pieces.len();
                 fetches.push_back((now, grant.serial, pieces, 0));
             }
         }
     }
-    cell.now - started_at
+    (cell.now - started_at, granted_count)
 }
 
 #[test]
@@ -79,6 +84,18 @@ fn request_completes_at_the_rate_of_a_slow_link() {
         let max_time = link_time.mul_f64(if is_segmented { 1.25 } else { 1.05 });
         assert!(time <= max_time, "{time:?} for {link_time:?} of the link; is_segmented {is_segmented}");
     }
+}
+
+/// journal/bug-slow-downlink-gets-duplicates.md
+#[test]
+fn slow_link_is_granted_about_one_copy_of_a_segmented_clip() {
+    // One copy takes 15 s of the deadline's 20 s.
+    let source_piece_count = 300;
+    let (time, granted_count) = run_download(create_cell(100.0, source_piece_count), Duration::ZERO, 1);
+    assert!(
+        granted_count as f64 <= 1.1 * f64::from(source_piece_count),
+        "rescue grants repeat preemptible grants on a slow link: {granted_count} pieces in {time:?}"
+    );
 }
 
 #[test]

@@ -95,3 +95,48 @@ fn request_needs_the_downlink_only_while_its_fetch_is_behind() {
     fixture.advance_time(Duration::from_secs(5));
     assert!(!needs_downlink(&mut fixture), "no origin is reachable");
 }
+
+/// journal/bug-slow-downlink-gets-duplicates.md
+#[test]
+#[should_panic(expected = "known bug: a standby's rejection discards the pieces that a slow link is carrying")]
+fn started_fetch_continues_after_a_standby_rejects_its_expired_grant() {
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 8));
+    fixture.start_download(1, &clip);
+    fixture.send_message(0, clip.build_fetch(1, Priority::Spare, (0..8).collect()));
+    let mut chunks = clip.build_chunks(&fixture.take_fetch());
+    fixture.send_response(0, chunks.remove(0));
+    // The second chunk needs longer than `ORIGIN_TIMEOUT`, and an origin starts no fetch after its grant has expired.
+    fixture.advance_time(ORIGIN_TIMEOUT);
+    let repeated = fixture.take_fetch();
+    assert_eq!(repeated.origin, 1);
+    fixture.send_response(1, OriginResponse::Rejected { id: repeated.id, reason: FetchRejection::Expired });
+    fixture.send_response(0, chunks.remove(0));
+    assert_eq!(
+        fixture.phone.count_open_requests(),
+        0,
+        "known bug: a standby's rejection discards the pieces that a slow link is carrying"
+    );
+}
+
+/// journal/bug-slow-downlink-gets-duplicates.md
+#[test]
+#[should_panic(expected = "known bug: one timeout ends a queued fetch after an earlier timeout at the standby")]
+fn timeout_at_a_standby_is_forgotten_while_the_first_origin_responds() {
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 4));
+    fixture.start_download(1, &clip);
+    fixture.send_message(0, clip.build_fetch(1, Priority::Rescue, (0..4).collect()));
+    let chunk = clip.build_chunks(&fixture.take_fetch()).remove(0);
+    // Origin 0 responds just after its timeout. The standby's rejection waits in the same link, so it times out too.
+    fixture.advance_time(ORIGIN_TIMEOUT);
+    for _ in 0..20 {
+        fixture.send_response(0, OriginResponse::Keepalive);
+        fixture.advance_time(ORIGIN_KEEPALIVE_INTERVAL);
+    }
+    fixture.advance_time(ORIGIN_TIMEOUT);
+    fixture.send_response(0, chunk);
+    assert_eq!(
+        fixture.phone.count_open_requests(),
+        0,
+        "known bug: one timeout ends a queued fetch after an earlier timeout at the standby"
+    );
+}
