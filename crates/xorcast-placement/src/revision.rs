@@ -3,6 +3,7 @@
 //! Amounts are in thousandths of a piece on a phone with the typical quota.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -130,11 +131,17 @@ impl<'a> Revision<'a> {
         allocation
     }
 
-    pub(crate) fn revise_during_match(mut self, first_live_content: ContentId) -> Allocation {
+    pub(crate) fn revise_during_match(
+        mut self,
+        first_live_content: ContentId,
+        requested: &BTreeSet<ContentId>,
+        originals: &BTreeSet<ContentId>,
+    ) -> Allocation {
         match self.parameters.scheme {
             Scheme::Origin => self.add_downloaded_clips(),
             _ => self.add_broadcast_clips(first_live_content),
         }
+        self.protect_requested_clips(requested, originals);
         // A phone with a large quota completes clips in their order, so a new order would start downloads.
         let previous_ranks = std::mem::take(&mut self.previous_ranks);
         let mut allocation = self.build_allocation();
@@ -161,6 +168,40 @@ impl<'a> Revision<'a> {
             if !amounts.is_new && clip.layout.content >= first_live_content {
                 amounts.minimal = amounts.minimal.max(find_rebuild_amount(self.parameters, &clip.layout));
             }
+        }
+    }
+
+    /// Raises the minimum of each clip in `requested` to its current amount. If the remaining surplus is too small, lowers
+    /// the minimum of other `originals`, lowest priority first. Changes nothing if that cannot free enough either.
+    fn protect_requested_clips(&mut self, requested: &BTreeSet<ContentId>, originals: &BTreeSet<ContentId>) {
+        let clips = || self.allocation.clips.iter().zip(&self.amounts);
+        let excess = self.sum_amounts(|clip| clip.current).saturating_sub(self.sum_amounts(|clip| clip.optimal));
+        let removed_amount = excess.min(self.sum_amounts(|clip| clip.current.saturating_sub(clip.minimal)));
+        let mut minimums = Vec::from_iter(clips().map(|(clip, amounts)| {
+            if requested.contains(&clip.layout.content) {
+                amounts.current
+            } else {
+                amounts.minimal.min(amounts.current)
+            }
+        }));
+        let surplus = self.sum_amounts(|clip| clip.current) - minimums.iter().sum::<u64>();
+        let mut missing_amount = removed_amount.saturating_sub(surplus);
+        // Coded and whole clips come first, because each spread clip frees little.
+        for is_spread_included in [false, true] {
+            for ((clip, amounts), minimum) in clips().zip(&mut minimums).rev() {
+                let content = clip.layout.content;
+                let is_spread = (*minimum as f64) < MIN_CODED_COPY_FACTOR * amounts.spread as f64;
+                let is_shrinkable = !amounts.is_new && originals.contains(&content) && !requested.contains(&content);
+                if missing_amount > 0 && is_shrinkable && (is_spread_included || !is_spread) {
+                    let floor = amounts.spread.max(find_rebuild_amount(self.parameters, &clip.layout));
+                    let freed_amount = missing_amount.min(minimum.saturating_sub(floor));
+                    *minimum -= freed_amount;
+                    missing_amount -= freed_amount;
+                }
+            }
+        }
+        if missing_amount == 0 {
+            self.amounts.iter_mut().zip(minimums).for_each(|(amounts, minimum)| amounts.minimal = minimum);
         }
     }
 

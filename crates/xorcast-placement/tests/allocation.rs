@@ -1,10 +1,12 @@
 //! Allocations and the assignments that follow from them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use proptest::prelude::*;
 use xorcast_placement::*;
-use xorcast_proto::{ContentId, Rendition, Role, Scheme, VenueParameters, count_code_pieces, to_bytes_per_second};
+use xorcast_proto::{
+    ContentId, Layout, Rendition, Role, Scheme, VenueParameters, count_code_pieces, to_bytes_per_second,
+};
 
 const FIRST_LIVE_CONTENT: ContentId = ContentId(700);
 
@@ -72,7 +74,7 @@ proptest! {
         };
         let clips: Vec<_> = (0..).zip(clips).map(build_forecast).collect();
         let first = allocate_storage(&parameters, &clips[clips.len() / 4..], None);
-        let revisions = [allocate_storage(&parameters, &clips, Some(&first)), allocate_top_up(&parameters, &clips, &first, FIRST_LIVE_CONTENT)];
+        let revisions = [allocate_storage(&parameters, &clips, Some(&first)), allocate_top_up(&parameters, &clips, &first, FIRST_LIVE_CONTENT, &BTreeSet::new())];
         prop_assert!(revisions.iter().all(|allocation| allocation.clips.len() == clips.len()));
         for allocation in revisions.iter().chain([&first]) {
             for quota_bytes in quotas {
@@ -226,7 +228,7 @@ fn top_up_places_a_highlight_with_few_distinct_pieces_at_the_cost_of_few_clips()
     for (scheme, rank) in [(Scheme::Coded, 3), (Scheme::Coded, 600), (Scheme::Multicast, 3), (Scheme::Multicast, 600)] {
         let (parameters, mut clips, before) = build_reference(scheme);
         clips.push(build_clip(700, rank));
-        let after = allocate_top_up(&parameters, &clips, &before, FIRST_LIVE_CONTENT);
+        let after = allocate_top_up(&parameters, &clips, &before, FIRST_LIVE_CONTENT, &BTreeSet::new());
         let highlight = find_clip(&after, 700);
         let source_count = f64::from(highlight.layout.source_piece_count);
         assert!(highlight.estimate_available_pieces(1000, 0.77) >= source_count, "{scheme}, rank {rank}");
@@ -234,6 +236,57 @@ fn top_up_places_a_highlight_with_few_distinct_pieces_at_the_cost_of_few_clips()
         let changed_count = before.clips.iter().filter(|clip| !after.clips.contains(clip)).count();
         assert!(changed_count <= 10, "{scheme}, rank {rank}: {changed_count} clips");
     }
+}
+
+/// journal/bug-light-traffic-blocks-top-up.md
+#[test]
+fn top_up_takes_its_storage_from_clips_without_open_requests() {
+    for scheme in Scheme::ALL {
+        let (parameters, mut clips, before) = build_reference(scheme);
+        clips.push(build_clip(700, 3));
+        let allocate = |requested: &_| allocate_top_up(&parameters, &clips, &before, FIRST_LIVE_CONTENT, requested);
+        let list_shrunk_clips = |after: &Allocation| {
+            let pairs = before.clips.iter().zip(after.clips.iter().copied());
+            Vec::from_iter(pairs.filter(|(old, new)| new.millipiece_count < old.millipiece_count).map(|(_, new)| new))
+        };
+        let sum_amounts = |after: &Allocation| after.clips.iter().map(|clip| clip.millipiece_count).sum::<u32>();
+        let (mut requested, expected) = (BTreeSet::new(), allocate(&BTreeSet::new()));
+        let (mut after, optimum) = (expected.clone(), allocate_storage(&parameters, &clips, None));
+        // Each round adds requests for the clips that the previous one has shrunk. With whole clips, a fourth
+        // round would leave too few without a request, which the next test covers.
+        for round in 0..3 {
+            requested.extend(list_shrunk_clips(&after).iter().map(|clip| clip.layout.content));
+            after = allocate(&requested);
+            assert_eq!(find_clip(&after, 700), find_clip(&expected, 700), "{scheme}");
+            assert_eq!(sum_amounts(&after), sum_amounts(&expected), "{scheme}");
+            for clip in list_shrunk_clips(&after) {
+                assert!(!requested.contains(&clip.layout.content), "{scheme}, round {round}: {clip:?} is requested");
+                // A formerly whole clip has no redundancy, so a cell can lack a few of its pieces.
+                let Layout { source_piece_count, placed_piece_count, .. } = clip.layout;
+                let min_share = if placed_piece_count == source_piece_count { 0.99 } else { 1.0 };
+                let is_rebuildable =
+                    clip.estimate_available_pieces(1000, 0.77) >= min_share * f64::from(source_piece_count);
+                // Any top-up can shrink a clip to 85% of its optimum.
+                let min_amount = find_clip(&optimum, clip.layout.content.0).millipiece_count * 85 / 100;
+                assert!(is_rebuildable || clip.millipiece_count >= min_amount, "{scheme}, round {round}: {clip:?}");
+            }
+        }
+        let all_contents = before.clips.iter().map(|clip| clip.layout.content).collect();
+        assert_eq!(allocate(&all_contents), expected, "{scheme}: the allocation must not exceed the quota");
+    }
+}
+
+/// journal/bug-light-traffic-blocks-top-up.md
+#[test]
+#[should_panic(expected = "known bug: requests for all whole clips block a top-up")]
+fn top_up_shrinks_no_requested_clip_if_all_whole_clips_have_requests() {
+    let (parameters, mut clips, before) = build_reference(Scheme::Multicast);
+    clips.push(build_clip(700, 3));
+    let requested = (1..=20).map(ContentId).collect();
+    assert!(before.clips.iter().all(|clip| !clip.is_whole() || clip.layout.content.0 <= 20));
+    let after = allocate_top_up(&parameters, &clips, &before, FIRST_LIVE_CONTENT, &requested);
+    let is_kept = |content| find_clip(&after, content).millipiece_count >= find_clip(&before, content).millipiece_count;
+    assert!((1..=20).all(is_kept), "known bug: requests for all whole clips block a top-up");
 }
 
 /// journal/bug-top-up-evicts-earlier-top-up.md
@@ -245,7 +298,7 @@ fn later_top_ups_keep_an_unpopular_clip_of_the_same_match_rebuildable() {
         let mut allocation = allocate_storage(&parameters, &clips, None);
         for (content, rank) in [(700, 100_000), (701, 3), (702, 3), (703, 2), (704, 1)] {
             clips.push(build_clip(content, rank));
-            allocation = allocate_top_up(&parameters, &clips, &allocation, FIRST_LIVE_CONTENT);
+            allocation = allocate_top_up(&parameters, &clips, &allocation, FIRST_LIVE_CONTENT, &BTreeSet::new());
             let unpopular = find_clip(&allocation, 700);
             assert!(
                 unpopular.estimate_available_pieces(1000, 0.77) >= f64::from(unpopular.layout.source_piece_count),
@@ -264,7 +317,7 @@ fn quarter_rate_radio_codes_the_popular_clips_and_a_top_up_keeps_them() {
     assert!(!before.prefers_whole_clips);
     clips.push(build_clip(700, 3));
     // At this rate, a first allocation has only whole clips.
-    let after = allocate_top_up(&build_parameters(16.0), &clips, &before, FIRST_LIVE_CONTENT);
+    let after = allocate_top_up(&build_parameters(16.0), &clips, &before, FIRST_LIVE_CONTENT, &BTreeSet::new());
     assert!(!after.prefers_whole_clips);
 }
 
@@ -272,7 +325,7 @@ fn quarter_rate_radio_codes_the_popular_clips_and_a_top_up_keeps_them() {
 fn top_up_of_the_origin_scheme_stays_under_the_origin_cap() {
     let (parameters, mut clips, before) = build_reference(Scheme::Origin);
     clips.push(build_clip(700, 3));
-    let after = allocate_top_up(&parameters, &clips, &before, FIRST_LIVE_CONTENT);
+    let after = allocate_top_up(&parameters, &clips, &before, FIRST_LIVE_CONTENT, &BTreeSet::new());
     let sample_bytes: u64 =
         (0..100).map(|role| count_download_bytes(&before, &after, role, parameters.typical_quota_bytes)).sum();
     let duration_s = sample_bytes as f64 * 400.0 / to_bytes_per_second(parameters.origin_mbit_s);
@@ -323,7 +376,8 @@ fn correcting_the_typical_quota_keeps_caches_full_within_the_download_limit() {
             let quota_bytes = parameters.typical_quota_bytes * percent / 100;
             let parameters = VenueParameters { typical_quota_bytes: quota_bytes, ..parameters.clone() };
             let revised = allocate_storage(&parameters, &clips, Some(&before));
-            for after in [revised, allocate_top_up(&parameters, &clips, &before, FIRST_LIVE_CONTENT)] {
+            for after in [revised, allocate_top_up(&parameters, &clips, &before, FIRST_LIVE_CONTENT, &BTreeSet::new())]
+            {
                 let used_bytes = count_cache_bytes(after.piece_bytes, &after.build_assignment(Role(0), quota_bytes));
                 assert!(used_bytes >= quota_bytes / 100 * 99, "{scheme} uses {used_bytes} of {quota_bytes} bytes");
                 let download_bytes = count_download_bytes(&before, &after, 0, quota_bytes);

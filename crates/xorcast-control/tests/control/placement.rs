@@ -107,6 +107,49 @@ fn leader_allocates_a_new_clip_and_keeps_the_other_layouts() {
     assert_eq!(cluster.phones[0].inbox.last(), Some(&CoordinatorMessage::AllocationChanged { revision: 2 }));
 }
 
+/// Publishes a clip during one open request for a clip that the allocation would shrink without that request.
+/// Returns whether the allocation is committed.
+fn publish_during_request(change_parameters: fn(&mut VenueParameters)) -> bool {
+    let mut cluster = Cluster::start();
+    // One open request is a burst in a venue with fewer than 200 phones.
+    for phone in (1000..1100).map(PhoneId) {
+        let (ticket_cell, quota_bytes) = (CellId(0), cluster.parameters.typical_quota_bytes);
+        cluster.state.apply(&Command::Enrol { phone, ticket_cell, quota_bytes, options: Default::default() });
+    }
+    let mut parameters = cluster.parameters.clone();
+    change_parameters(&mut parameters);
+    cluster.state.apply(&Command::SetPhase(Phase::Live));
+    let publication = Command::Publish(vec![create_publication("new", 100, Some(5.0))]);
+    let mut idle_state = cluster.state.clone();
+    idle_state.apply(&publication);
+    assert_eq!(idle_state.apply(&idle_state.compute_allocation(&parameters)), Response::Done);
+    let get_amount = |state: &VenueState, content| {
+        state.get_allocation().clips.iter().find(|clip| clip.layout.content.0 == content).unwrap().millipiece_count
+    };
+    let content = (0..30).rfind(|&content| get_amount(&idle_state, content) < get_amount(&cluster.state, content));
+    cluster.send_request(0, 1, &format!("clip-{}", content.unwrap()));
+    cluster.advance_ms(200);
+    assert_eq!(cluster.state.count_open_requests(), 1);
+    cluster.state.apply(&publication);
+    cluster.state.apply(&cluster.state.compute_allocation(&parameters)) == Response::Done
+}
+
+/// journal/bug-light-traffic-blocks-top-up.md
+#[test]
+fn open_request_does_not_block_a_top_up() {
+    assert!(publish_during_request(|_| ()));
+}
+
+/// journal/bug-light-traffic-blocks-top-up.md
+#[test]
+#[should_panic(expected = "known bug: an open request blocks a top-up after a reduction of the typical quota")]
+fn open_request_does_not_block_a_top_up_after_a_reduction_of_the_typical_quota() {
+    assert!(
+        publish_during_request(|parameters| parameters.typical_quota_bytes /= 2),
+        "known bug: an open request blocks a top-up after a reduction of the typical quota"
+    );
+}
+
 #[test]
 fn allocation_from_an_outdated_revision_is_rejected() {
     let mut cluster = Cluster::start();
