@@ -11,20 +11,22 @@ The testers' scripts that these files mention are not in the repository.
 - [A suspended request whose connection closes can lose its capacity](bug-closed-connection-ends-reservation.md)
 - [A complete WebM or MKV recut from a pipe cannot replace a longer version](bug-complete-piped-webm-refused.md)
 - [A complete MPEG-TS file cannot replace a longer version](bug-complete-transport-stream-refused.md)
-- [The console's completed clips exhausted the disk reserve](bug-console-clips-exhaust-disk-reserve.md)
 - [A changing crowd reduces the redundancy of a cell](bug-crowd-turnover-unbalances-placement.md)
 - [A WebM or MKV file without a duration that is cut between clusters replaces a complete version](bug-cut-matroska-without-duration.md)
 - [The playlist of an MPEG-TS clip from an earlier release is partly an estimate during the download](bug-earlier-transport-stream-estimate.md)
 - [A phone that enrols before any origin has returned loses its layouts](bug-enrolment-before-origin-reverts-layouts.md)
+- [Admission counts on pieces that phones are about to evict](bug-eviction-after-admission.md)
+- [Requests that are accepted during the fill in `placement` can be late](bug-fills-delay-accepted-requests.md)
 - [A sharer can start one order after its data directory was deleted](bug-first-order-after-directory-deletion.md)
+- [Fills that began in `placement` stay outside the cap after `phase live`](bug-free-fills-outlast-kickoff.md)
 - [Nearly full sharers delete requested copies together](bug-full-sharers-delete-requested-copies.md)
 - [A directory from a time of fast clocks can displace a restore at which no origin ran](bug-future-history-without-origins.md)
-- [The gateway serves another clip for a taken-down ID](bug-gateway-stem-serves-other-clip.md)
 - [An idle phone without a radio link can miss catalog changes for a minute](bug-idle-phone-without-radio-misses-catalog.md)
+- [One open request for a popular clip blocked every top-up](bug-light-traffic-blocks-top-up.md)
 - [A clip whose only origin is down cannot be replaced by a smaller piped file](bug-lost-clip-not-replaceable.md)
 - [A sharer that evicts over 64 files within one deadline deletes some early](bug-many-evictions-delete-early.md)
 - [Two full fault tests with mass crashes fail on four cores](bug-mass-crash-delays-refusals.md)
-- [A cell moves back to a replica that a few phones cannot reach](bug-move-back-strands-phones.md)
+- [A cell moved back to a replica that a few phones could not reach](bug-move-back-strands-phones.md)
 - [A move stops the only replica of suspended phones](bug-move-ignores-paused-phones.md)
 - [A move relies on an origin that phones have not tried](bug-move-trusts-untried-origin.md)
 - [A seek in an MPEG-TS clip with open groups of pictures hangs](bug-open-gop-seek-hangs.md)
@@ -32,33 +34,36 @@ The testers' scripts that these files mention are not in the repository.
 - [An outdated origin that returns during a match stops a radio that has moved since](bug-outdated-origin-stops-moved-radio.md)
 - [Overdue requests of slow phones make every cell refuse](bug-overdue-request-blocks-admission.md)
 - [Eight overloaded workloads serve less than their tests' first floors](bug-overloaded-workload-shares.md)
-- [Phones keep a radio's address that a restore has lost](bug-phones-keep-lost-radio-address.md)
+- [A phone's own fill makes its accepted request late](bug-own-fill-delays-request.md)
 - [Poster reads make an accepted request late](bug-posters-delay-accepted-request.md)
 - [After an upgrade before the first match, `readiness` counts revoked phones](bug-readiness-counts-phone-revoked-after-upgrade.md)
-- [Concurrent `readiness` queries wait in turn for a blocked replica](bug-readiness-queues-behind-blocked-replica.md)
 - [Relays with slow transmitters make requests late](bug-relay-with-slow-radio.md)
 - [Relays that reach no origin make requests late](bug-relay-without-origin.md)
-- [A repeated request issues a second phone token](bug-repeated-phone-token-request.md)
+- [A repeated token request gets a later expiry](bug-repeated-token-request-extends-expiry.md)
+- [Replacing a clip with a piped file waits for minutes in a busy match](bug-replacement-waits-in-busy-match.md)
 - [After a restore, clips keep the layouts of a lost catalog](bug-restore-adopts-layouts-of-lost-catalog.md)
 - [A restore during a partly installed rotation forms no cluster](bug-restore-during-rotation.md)
+- [After a restore, phones delete the pieces that they have stored since the backup](bug-restore-evicts-refilled-pieces.md)
+- [`status` does not name the posters, titles and other writes that a restore undoes](bug-restore-undoes-unnamed-writes.md)
 - [`keys retire` missed a radio that only phones can reach](bug-retirement-misses-unreachable-radio.md)
-- [Revoking a superseded token hides its phone from `readiness`](bug-revoked-old-token-hides-phone.md)
 - [After a reboot of all replicas on earlier disk images, the old state is served while the origins are down](bug-rollback-without-origins.md)
 - [A rotation renews the tokens of a revoked issuer](bug-rotation-renews-leaked-tokens.md)
 - [A sharer that is suspended for under 5 s can transmit after `peering off`](bug-short-suspension-outlasts-peering.md)
 - [Slow and damaged storage can still be accepted as a cache hit](bug-slow-cache-check-without-readmission.md)
+- [A slow phone received up to two copies of its clip, and was late](bug-slow-downlink-gets-duplicates.md)
 - [From a round trip of 400 ms between all replicas, requests are refused](bug-slower-replica-links-refuse-requests.md)
 - [Without an outage reserve, requests are late when a small cell loses nearly all of its sharers](bug-small-cell-sharer-loss.md)
 - [Phones that resume reading together get their buffered data above the cap](bug-stalled-readers-exceed-cap.md)
 - [Takedowns make a phone with a large quota evict other clips](bug-takedown-evicts-other-clips.md)
+- [Undoing a mistaken `typical_quota_bytes` leaves clips unrebuildable for several matches](bug-undone-quota-change-keeps-placement.md)
 - [The planner kept ordering a clip's only holder, whose frames reached nobody](bug-unheard-sender-keeps-orders.md)
+- [No phone stores a clip that is published just before a match](bug-unplaced-clip-at-kickoff.md)
 - [A cache that is not verified within 2.8 s counts as intact](bug-unverified-cache-counts-as-intact.md)
 - [The origin sends the pieces of a tail clip that an unfinished cache lacks](bug-warm-up-of-tail-clips.md)
-- [Write errors and a crash renew the upload budget](bug-write-errors-renew-upload-budget.md)
-- [Origin health is stale with one replica down and one wrong clock](bug-wrong-clock-keeps-stale-origin-health.md)
 
 ## Fixed
 
+- [An acknowledgement for the app's previous run discards request reports](bug-acknowledgement-for-previous-run.md)
 - [Overlapping `add-cell` commands from two directories both succeeded, and added one cell](bug-add-cell-from-two-directories.md)
 - [After a restore, phones evicted the clips that the backup had not allocated](bug-adopted-layouts-have-no-pieces.md)
 - [The HTTP API confirmed a publication with one copy](bug-api-publication-with-one-copy.md)
@@ -73,6 +78,7 @@ The testers' scripts that these files mention are not in the repository.
 - [Posters failed while one replica was paused](bug-catalog-read-failover.md)
 - [A change of the configuration overwrote the edits of an outdated file](bug-change-overwrites-outdated-edits.md)
 - [`check` passed a second above the origins' cap](bug-check-misses-second-over-cap.md)
+- [Departing phones kept a cell on its standby without a limit](bug-churn-keeps-cell-on-standby.md)
 - [A backward step of the servers' clocks made the open requests late](bug-clock-step-delays-requests.md)
 - [After a restart with a clock that was corrected by hours, running phones were refused](bug-clock-step-outdates-epochs.md)
 - [After the servers' clocks were corrected backwards, every cell booked the whole origin](bug-clock-step-overbooks-origin.md)
@@ -85,6 +91,7 @@ The testers' scripts that these files mention are not in the repository.
 - [`config set` overwrote an uncommitted edit, and a timeout of `phase placement` misreported the phase](bug-config-set-overwrites-edit.md)
 - [An origin or a radio whose disk was briefly full never stored a change of the configuration](bug-config-write-not-repeated.md)
 - [The console's last event could deny that the phone shared](bug-consent-event-order.md)
+- [The console's completed clips exhausted the disk reserve](bug-console-clips-exhaust-disk-reserve.md)
 - [The console dropped errors of invalid commands although its parent read](bug-console-drops-errors.md)
 - [An MP4 file with cover art started only when its download ended](bug-cover-art-start.md)
 - [A cluster.toml with CRLF line endings counts as having another authority](bug-crlf-configuration-refused.md)
@@ -98,6 +105,7 @@ The testers' scripts that these files mention are not in the repository.
 - [A cut MKV or MPEG-TS file passed as one with a long last frame](bug-cut-media-counts-as-long-frame.md)
 - [A transport stream that was cut between packets replaced the complete version](bug-cut-transport-stream-replaces.md)
 - [A truncated WebM or MKV file without a segment size replaced the complete version](bug-cut-webm-replaces.md)
+- [One damaged sector in an open download made its request late](bug-damaged-download-is-late.md)
 - [Truncated files of an HLS video replaced a good one](bug-damaged-hls-files.md)
 - [A running phone never downloaded damaged pieces again](bug-damaged-pieces-not-repaired.md)
 - [A filling phone did not replace a damaged poster](bug-damaged-poster-not-stored-again.md)
@@ -109,6 +117,7 @@ The testers' scripts that these files mention are not in the repository.
 - [A `DELETE` did not release a stream whose response was open](bug-delete-misses-open-stream.md)
 - [`DELETE` of a request's URL released the pin of the listed URL](bug-delete-releases-listed-pin.md)
 - [One `DELETE` released the pins of other streams](bug-delete-releases-other-streams.md)
+- [The DELETE of one console URL unpinned another request's URL](bug-delete-unpins-other-request.md)
 - [Requests failed after a deletion of the data directory](bug-deleted-data-directory.md)
 - [A directory lost videos of rare formats, and published source code](bug-directory-filter-mistakes.md)
 - [Dropped frames between two MPEG-TS segments froze the video](bug-dropped-frames-at-joint.md)
@@ -142,6 +151,7 @@ The testers' scripts that these files mention are not in the repository.
 - [Requests were late without a fault when no relay buffer was free](bug-full-relay-buffers.md)
 - [A directory from a time of fast clocks displaced a later restore](bug-future-history-displaces-restore.md)
 - [After a brief clock fault, one old directory replaced two current ones](bug-future-term-history.md)
+- [The gateway served another clip for a taken-down ID](bug-gateway-stem-serves-other-clip.md)
 - [The pacing of grants withheld a request's last piece](bug-grant-pacing-delays-last-piece.md)
 - [`HEAD /clips/{id}/index.m3u8` downloaded and pinned the clip](bug-head-below-clip-id-downloads.md)
 - [`HEAD` for a segment downloaded the whole HLS clip](bug-head-downloads-hls-clip.md)
@@ -239,6 +249,7 @@ The testers' scripts that these files mention are not in the repository.
 - [After `peering off`, a takeover made most accepted requests late](bug-peering-off-takeover.md)
 - [After 8.5 minutes of stalled writes, the console ignored an opt-out](bug-periodic-saves-exhaust-pool.md)
 - [The reserves for one lossy receiver and one mover covered one request](bug-phone-with-several-requests.md)
+- [Phones keep a radio's address that a restore has lost](bug-phones-keep-lost-radio-address.md)
 - [Phones keep a revision that a restore has lost](bug-phones-keep-lost-revision.md)
 - [Pins of different kinds counted one clip several times](bug-pin-kinds-count-twice.md)
 - [A pin outlasted a takedown that a publication followed](bug-pin-outlasts-takedown.md)
@@ -252,6 +263,7 @@ The testers' scripts that these files mention are not in the repository.
 - [A `publish` undid an overlapping `clip segment` or `clip update --low-rendition`](bug-publication-reverts-low-rendition.md)
 - [A publication was confirmed with one copy](bug-publication-with-one-copy.md)
 - [`clip publish --csv` set the weight of another stored clip](bug-publish-csv-weights-other-clip.md)
+- [The radio's fallback turns a restart of the radio into a 10 s outage](bug-radio-fallback-delays-reconnection.md)
 - [Placement over the radio took the disk space that is reserved for requests](bug-radio-fill-takes-reserved-space.md)
 - [The bus radio stayed dead after a network change](bug-radio-ignores-network-change.md)
 - [The radio followed no change after all replicas had moved](bug-radio-ignores-replica-moves.md)
@@ -262,6 +274,7 @@ The testers' scripts that these files mention are not in the repository.
 - [`readiness` briefly counted no phone after `phase placement`](bug-readiness-counts-no-phone-after-match.md)
 - [`readiness` reported 89% of requests where the cell served 52%](bug-readiness-ignores-bus-loss.md)
 - [With `replicas_per_phone`, `readiness` omits phones for about a second](bug-readiness-lags-with-replicas-per-phone.md)
+- [Concurrent `readiness` queries wait in turn for a blocked replica](bug-readiness-queues-behind-blocked-replica.md)
 - [A refused `config add-cell` made a later one do nothing](bug-refused-add-cell-stays-pending.md)
 - [After a partition of a planner, an idle cell refuses repeated requests, and they stay open](bug-refused-request-stays-open.md)
 - [A request that its second admission refused counted as open for 30 to 45 s](bug-refused-second-admission-stays-open.md)
@@ -271,10 +284,13 @@ The testers' scripts that these files mention are not in the repository.
 - [After the removal of their commit counters, abandoned directories displaced a restore](bug-removed-counter-revives-directory.md)
 - [A phone that restarted during a second key rotation used a retired token](bug-renewed-token-ignored.md)
 - [The URL of a completed request served an older, damaged copy](bug-repaired-clip-serves-damaged-copy.md)
+- [After a repair, an MPEG-TS playlist was computed from unwritten bytes](bug-repaired-playlist-has-holes.md)
 - [`publish` of a directory reverted a replacement that was made during its upload](bug-repeated-check-reverts-replacement.md)
 - [An interrupted `keys rotate --discard-new-keys` could not be repeated](bug-repeated-discarding-rotation.md)
+- [A repeated request issues a second phone token](bug-repeated-phone-token-request.md)
 - [A successor refuses repeated requests that the former planner has booked without sharers](bug-repeated-requests-refused.md)
 - [A second restore named the wrong takedowns](bug-repeated-restore-hides-takedowns.md)
+- [Repeating an abandoned `keys rotate` discarded deferred settings](bug-repeated-rotation-drops-lost-settings.md)
 - [An interrupted and repeated `keys rotate` deleted the keys that it committed](bug-repeated-rotation-loses-keys.md)
 - [`status` still named a lost low rendition after its repetition](bug-repeated-update-stays-lost.md)
 - [Replicas on earlier copies of their directories served the old state while the origins were down](bug-replaced-directories-serve.md)
@@ -317,6 +333,7 @@ The testers' scripts that these files mention are not in the repository.
 - [After `revision = 0`, a restore of a current backup reverted later settings](bug-revision-reset-reverts-settings.md)
 - [After a restore, a revocation spared the staff tokens that had been issued since the backup](bug-revocation-misses-later-tokens.md)
 - [Revoking an issuer left its phone tokens valid, and the radio accepted revoked tokens](bug-revocation-misses-phones-and-radio.md)
+- [Revoking a superseded token hides its phone from `readiness`](bug-revoked-old-token-hides-phone.md)
 - [A revoked phone's requests hung while a replica was paused](bug-revoked-request-hangs.md)
 - [A revoked token still wrote, if it had sent its headers first](bug-revoked-token-writes.md)
 - [After a rollback that lost only placement records, running phones never reported again](bug-rollback-forgets-phones.md)
@@ -375,6 +392,7 @@ The testers' scripts that these files mention are not in the repository.
 - [`status` showed a healthy cluster that could not commit](bug-status-healthy-without-commits.md)
 - [MPEG-TS files with one picture, or with VC-2 video, could not replace a video](bug-still-transport-stream-refused.md)
 - [A fill that a match had stopped did not continue at `phase placement`](bug-stopped-fill-not-resumed.md)
+- [One suspended phone makes a replica's move refuse all requests](bug-suspended-phone-pauses-admission.md)
 - [Suspended apps block the move of a replica](bug-suspended-phones-block-move.md)
 - [A brief suspension postponed a request by up to 80 s](bug-suspended-request-postponed.md)
 - [Phones keep a taken-down clip while fans request other clips](bug-takedown-not-purged-under-load.md)
@@ -387,6 +405,7 @@ The testers' scripts that these files mention are not in the repository.
 - [Phones that receive nothing could keep a new clip from the whole cell](bug-test-piece-blocks-placement.md)
 - [An HTML page replaced an AVI clip](bug-text-replaces-unread-video.md)
 - [Running phones ignored a changed `tolerated_stall_s`](bug-tolerated-stall-not-followed.md)
+- [A top-up deletes a clip that was published earlier in the same match](bug-top-up-evicts-earlier-top-up.md)
 - [An MPEG-TS clip's duration lacked its longer audio and its long frames](bug-transport-stream-duration.md)
 - [A seek in an MPEG-TS clip could hang or miss its position while the playlist was an estimate](bug-transport-stream-estimated-playlist.md)
 - [The fan page skipped frames of joined MPEG-TS recordings whose timestamps step forward](bug-transport-stream-forward-step.md)
@@ -407,12 +426,15 @@ The testers' scripts that these files mention are not in the repository.
 - [A used origin reverted the edited settings of an empty cluster](bug-used-origin-reverts-edits.md)
 - [Requests were late on a bus with a configured loss of 80%](bug-very-lossy-bus.md)
 - [Plain viewing evicted the copies on which admission had counted](bug-viewing-evicts-requested-copies.md)
+- [Apps that wake periodically block the move of a replica](bug-waking-phones-block-move.md)
 - [A warm-up in a lightly loaded venue cost the origin 15.5 copies](bug-warm-up-of-light-venue.md)
 - [The origin sent every piece of a spread clip that an unfinished cache lacked](bug-warm-up-of-spread-clips.md)
 - [Watched clips exhausted the disk reserve, and later requests failed](bug-watched-clips-exhaust-disk-reserve.md)
+- [Write errors and a crash renewed the upload budget](bug-write-errors-renew-upload-budget.md)
 - [A new write hid the loss of a takedown or a revocation](bug-write-masks-lost-writes.md)
 - [The response to a publication described a later state](bug-write-response-from-later-state.md)
 - [`clip replace`, or a retried write, undid a confirmed takedown](bug-write-undoes-takedown.md)
+- [Origin health is stale with one replica down and one wrong clock](bug-wrong-clock-keeps-stale-origin-health.md)
 - [An unfinished copy of an MP4 file replaced the complete version](bug-zero-filled-mp4-replaces.md)
 - [An unfinished copy of a ProRes or MJPEG file replaced the complete version](bug-zero-filled-prores-replaces.md)
 - [An MP4, MPEG-TS or AVI file with a zeroed middle replaced the complete version](bug-zeroed-middle-replaces.md)

@@ -15,4 +15,4 @@ Enrolments and placement reports already take their numbers from the clock.
 
 **Cost.** 7 more bytes in each `ReportRequests` and `RequestsRecorded`.
 
-**Tests.** `acknowledgement_for_the_previous_run_of_the_app_discards_no_report` (phone-core) failed without the fix. The script then passed 48 of 48 runs. The system test is unchanged.
+**Tests.** `acknowledgement_for_the_previous_run_of_the_app_discards_no_report` (phone-core) failed without the fix. In alternating runs on a busier machine, the script then passed 48 of 48 times, and 47 of 48 without the fix, so that alone proves little. A tester saw no loss in 120 restarts. The system test is unchanged.

@@ -22,8 +22,11 @@ Suspicions of independent model testers and developers that no test has confirme
 | Editor | A paused origin delays the check for truncated copies by 10 s, and a saturated cap may fail it. A batch that ends in `PATCH /v1/forecast` may get "missing part". `GET /v1/takedowns` omits those of 0.3.0 |
 | Commands | `--lifetime 10y` is rejected. `token revoke` succeeds for an ID that was never issued. `phase live` directly after the first publications can leave a busy match without an allocation. With one replica, consecutive changes left phones `Unavailable` for over 15 s |
 | Latest fixes | A standby's dead connections may let one request displace a healthy planner. One fill's failover may block changes in `live`. `set_retired_contents` checks no revision. A second concurrent `stop()` may return before the directory is released |
+| Damage | With lying senders, two or three damaged sectors in one log restarted the segment in 5 of 18 runs, and four of those requests took 19.3 s. A full disk with one damaged sector fails an accepted request. Prefetches may compete with a request on a slow link |
+| Fills | Requests directly after the first publications left caches empty for 48 s twice. An allocation that commits just after `phase live` may carry its downloads into the next limit. A lone phone's fill by radio pauses for 10 s at a time |
+| Clocks and keys | With clocks tied 20 years apart and no origin running, requests failed instead of being refused. After `--discard-new-keys`, a running phone may keep a discarded renewal of its token |
 | Media | An `-ss … -c copy` cut of an MPEG-TS file with open groups of pictures did not play in Chromium. RealMedia and NUT files are not checked, and one short MPEG program stream with a zeroed middle passed. Only ffmpeg's files have been tried, and no playlist in Safari, AVPlayer or ExoPlayer |
-| Restores | Two histories can add different origins at one index. A merge may stop a radio that only phones reach, if it has moved only its port or is behind NAT. The merge after a match may stop servers if only an outdated origin has returned. If radios run at both addresses, a merge supersedes the move. Repeating lost takedowns left the caches shrunk, and after repeating a lost publication, half of the phones reported empty ones |
+| Restores | Two histories can add different origins at one index. A merge may stop a radio that only phones reach, if it has moved only its port or is behind NAT. The merge after a match may stop servers if only an outdated origin has returned. If radios run at both addresses, a merge supersedes the move. After repeating a lost publication, half of the phones reported empty ones |
 | Moves | With three origins, a probe may erase a failover's record. A dead radio could not be moved in `live`. A running `xorcast dashboard` follows no move or key rotation |
 | Partitions | With `replicas_per_phone = 2`, a takeover 9 s after a long partition made 30 requests late once. A partial partition at a round trip of 400 ms made one late in two runs. All were on busy cores. A follower that loses only TCP keeps `/readyz` at 200. On a multicast medium of 1 Mbit/s, one frame left 0.27 s after an opt-out |
 | Readiness | It uses the expected supply, so it may misjudge a clip within a few percent of the limit, which admission then refuses without an origin |

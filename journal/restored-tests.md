@@ -86,11 +86,22 @@ A fifth read those up to c625162, and found no weaker limit, timing, workload or
 | c212090, b656ce0 | They restore the checks that 8804232 and 5c847ef had dropped |
 | a377b2e, ef8f5e4 | The reviewer's own, read by another model developer, like b656ce0. A test that failed in 2 of 9 runs waits for the previous radio's exit; [that race](leads.md) is not examined. Root needs no user namespace |
 
+A sixth read those from 3868e40 to 2ac3a2f.
+
+| Commit | Outcome |
+| --- | --- |
+| 7c4a427 | Weaker, inside a product commit: a move outside `live` lost its case with open requests. 8f3d45d restores it |
+| e47f160 | Slightly weaker: the revision of a notice was no longer checked. 82ed750 restores that |
+| aaab923, 6785798 and the others | As strict as before. The stored-format fixture lacks `InMatch`, `AdoptLayouts`, `RecordCaller` and `CorrectTimes` |
+
 ## Tests that can fail now and then
 
 | Test | State |
 | --- | --- |
 | `playback_continues_after_a_seek_before_the_download_ends` | The refusal is [fixed](bug-forecast-exceeds-phones.md). Its `lead_ms > 0` held in every run, once by only 126 ms |
+| `every_replica_counts_a_phone_that_connects_to_only_two` | It showed [a bug](bug-acknowledgement-for-previous-run.md), which is fixed |
+| `origin_to_which_only_a_fill_has_failed_over_does_not_move` | It hung in 4 of 13 runs, when the fill began before the origin knew the phase. It now waits for that (783120b) |
+| `low_rendition_keeps_its_segments_if_its_stored_copy_is_purged_during_the_upload` | It failed in 9 of 50 runs with stalled syncs, when the replaced rendition was still allocated. It now waits for the allocation (2f48b16) |
 | datagrams.rs | The server chooses its port, and the test has a timeout |
 | layouts.rs | Two runs failed at a load average of 140 to 180 on 20 cores: ffmpeg stalled in the first 3 s of a clip, and a load clip was refused. Neither was traced. They fit a starved decoder and load shedding. Six other runs passed |
 | under_load.rs | Six runs passed at that load, the longest request in 15.5 s |
