@@ -15,7 +15,7 @@ use crate::decode_rate::{MIN_SAMPLE_SOURCE_PIECES, RateSample};
 use crate::offered_clip::RecoveryPieces;
 use crate::seek::Block;
 use crate::storage::DOWNLOAD_BUFFER_COUNT;
-use crate::symbol_store::{Entry, Selection, Source, SymbolLog};
+use crate::symbol_store::{Entry, LogReadError, Selection, Source, SymbolLog};
 use crate::withholding::Conflicts;
 use crate::{Buffer, PieceRead, Storage};
 
@@ -100,6 +100,8 @@ pub(crate) enum SegmentOutcome {
     BlocksVerified(Vec<(Block, bool)>),
     /// In the order of the selections and their entries.
     SymbolsHashed(Vec<SymbolHash>),
+    /// A read of the symbol log has failed, so the task has no result.
+    LogUnreadable(LogReadError),
 }
 
 pub(crate) struct JobDescription {
@@ -190,6 +192,7 @@ impl Job {
                 SegmentTask::VerifyBlocks(blocks) => workspace.verify_blocks(&codeword, &log, blocks),
                 SegmentTask::HashSymbols { selections, key } => workspace.hash_symbols(&log, &selections, &key),
             }
+            .or_else(|error| error.downcast().map(SegmentOutcome::LogUnreadable))
             .map(|outcome| TaskOutcome::Segment(segment, outcome)),
             Task::VerifyClip { manifest, clip, hasher } => workspace.verify_clip(&manifest.payload, &*clip, hasher),
             Task::EncodeRecoveryPieces(codewords) if lacks_recovery_space(&codewords, &*storage) => {

@@ -69,6 +69,11 @@ impl Selection {
     }
 }
 
+/// The payload of an [`io::Error`] from [`SymbolLog::read_selection`].
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+pub(crate) struct LogReadError(pub io::Error);
+
 /// Maps log positions to the buffer.
 #[derive(Clone, Debug)]
 pub(crate) struct SymbolLog {
@@ -124,7 +129,8 @@ impl SymbolLog {
             let (offset, max_length) = self.locate_symbol(selection.stripe, first_position as usize);
             let run = selection.entries[index..].iter().zip(first_position..).take(max_length);
             let run_length = run.take_while(|((position, _), expected)| position == expected).count();
-            self.buffer.read_unchecked_at(offset, &mut scratch[index * symbol_bytes..][..run_length * symbol_bytes])?;
+            let output = &mut scratch[index * symbol_bytes..][..run_length * symbol_bytes];
+            self.buffer.read_unchecked_at(offset, output).map_err(|error| io::Error::other(LogReadError(error)))?;
             index += run_length;
         }
         Ok(selection.entries.iter().map(|(_, entry)| entry.piece).zip(scratch.chunks(symbol_bytes)))

@@ -14,8 +14,14 @@ impl Phone {
         let JobResult { content, download: download_id, outcome, rate_sample, duration } = result;
         let Some(download_id) = download_id else { return self.finish_recovery_encoding(content, outcome, outputs) };
         // A job that fails ends early, so it would overstate the rate.
-        let has_failed =
-            matches!(outcome, Err(_) | Ok(TaskOutcome::Segment(_, SegmentOutcome::Decoded { mismatch: Some(_), .. })));
+        let has_failed = matches!(
+            outcome,
+            Err(_)
+                | Ok(TaskOutcome::Segment(
+                    _,
+                    SegmentOutcome::Decoded { mismatch: Some(_), .. } | SegmentOutcome::LogUnreadable(_)
+                ))
+        );
         if let Some(sample) = rate_sample
             && !has_failed
             && self.decode_rate.record_sample(sample, duration, &self.config)
@@ -126,6 +132,10 @@ impl Phone {
             SegmentOutcome::SymbolsHashed(hashes) => {
                 segment.check.as_mut().expect("a check waits for its job").local_hashes = Some(hashes);
             }
+            SegmentOutcome::LogUnreadable(error) if segment.restart_count >= MAX_RESTARTS => {
+                return Err(error.0.into());
+            }
+            SegmentOutcome::LogUnreadable(_) => self.restart_segment(now, index, segment_index, outputs)?,
         }
         Ok(())
     }

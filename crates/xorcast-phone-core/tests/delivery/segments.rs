@@ -1,6 +1,7 @@
+use std::io;
 use std::time::Duration;
 
-use xorcast_phone_core::{Buffer, JobWorkspace, RequestEvent};
+use xorcast_phone_core::{Buffer, DownloadError, JobWorkspace, RequestEvent};
 use xorcast_proto::timing::*;
 use xorcast_proto::*;
 use xorcast_radio_core::RadioEvent;
@@ -247,6 +248,38 @@ fn damage_in_both_the_file_and_its_symbol_log_costs_only_the_damaged_symbols() {
     assert_eq!(list_deficits(&fixture), [1, 0, 0]);
     fetch_pieces(&mut fixture, &clip, 2, clip.list_pieces(0, 4..5));
     assert_eq!(fixture.verify_completion(1, &clip), [0.0, 4.0, 0.0, 40.0]);
+}
+
+/// journal/bug-unreadable-symbol-log-fails-request.md
+#[test]
+fn unreadable_log_of_a_decoded_segment_is_collected_again_for_the_second_decoding() {
+    let (mut fixture, clip) = start_download();
+    fixture.deliver_pieces(PEER, &clip, clip.list_pieces(0, 0..4));
+    let buffers = fixture.storage.list_buffers();
+    buffers[0].damage_byte(100);
+    *buffers[1].read_error.lock().unwrap() = Some(io::ErrorKind::UnexpectedEof);
+    fixture.deliver_pieces(PEER, &clip, [clip.list_pieces(1, 0..10), clip.list_pieces(2, 0..30)].concat());
+    let event = fixture.get_last_event(1);
+    assert!(!matches!(event, Some(RequestEvent::Failed(_))), "{event:?}");
+    assert_eq!(list_deficits(&fixture), [4, 0, 0]);
+    fixture.deliver_pieces(PEER, &clip, clip.list_pieces(0, 0..4));
+    assert_eq!(fixture.verify_completion(1, &clip), [0.0, 0.0, 0.0, 44.0]);
+}
+
+/// journal/bug-unreadable-symbol-log-fails-request.md
+#[test]
+fn third_unreadable_log_of_a_segment_fails_the_request_with_the_read_error() {
+    let (mut fixture, clip) = start_download();
+    fixture.deliver_pieces(PEER, &clip, [clip.list_pieces(0, 0..4), clip.list_pieces(1, 0..10)].concat());
+    for _ in 0..3 {
+        assert!(!matches!(fixture.get_last_event(1), Some(RequestEvent::Failed(_))));
+        *fixture.storage.list_buffers().last().unwrap().read_error.lock().unwrap() = Some(io::ErrorKind::UnexpectedEof);
+        fixture.deliver_pieces(PEER, &clip, clip.list_pieces(2, 0..30));
+    }
+    let Some(RequestEvent::Failed(DownloadError::Storage(error))) = fixture.get_last_event(1) else {
+        panic!("expected a storage error; the last event is {:?}", fixture.get_last_event(1));
+    };
+    assert_eq!(error.kind(), io::ErrorKind::UnexpectedEof);
 }
 
 #[test]
