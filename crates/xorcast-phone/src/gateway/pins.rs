@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures_util::stream::{self, StreamExt};
@@ -58,11 +58,30 @@ pub(super) struct Pin {
 }
 
 impl Pin {
+    fn is_replaced_by(&self, version: ClipVersion, data: &VersionData) -> bool {
+        self.version == version && self.data.is_complete() && !self.data.shares_buffer_with(data)
+    }
+
     /// The streams of one version have one pin each, but hold one request.
     fn shares_data_with(&self, other: &Self) -> bool {
         self.kind.is_stream()
             && other.kind.is_stream()
             && (&self.clip_id, self.version) == (&other.clip_id, other.version)
+    }
+}
+
+/// The pin of an open response of `/streams/{id}`. No timeout, limit or takedown ends it.
+pub(super) struct OpenPin {
+    /// Its data remains after a replacement, whose download can fail.
+    pin: Pin,
+    replacement: Mutex<Option<VersionData>>,
+}
+
+impl OpenPin {
+    /// Returns the pin with the latest data that has not failed.
+    pub fn get_current_pin(&self) -> Pin {
+        let replacement = self.replacement.lock().clone().filter(|data| data.get_error().is_none());
+        Pin { data: replacement.unwrap_or_else(|| self.pin.data.clone()), ..self.pin.clone() }
     }
 }
 
@@ -85,6 +104,7 @@ impl Entry {
 pub(super) struct Pins {
     /// From the least to the most recently used.
     entries: Mutex<Vec<Entry>>,
+    open_pins: Mutex<Vec<Weak<OpenPin>>>,
     /// The clips of the console's requests during their [`CLIP_RETENTION`]. No limit evicts them.
     pub recent_clips: Mutex<BTreeMap<RequestSerial, Clip>>,
     piece_bytes: u64,
@@ -114,6 +134,7 @@ impl Pins {
     pub fn new(geometry: Geometry) -> Self {
         Self {
             entries: Mutex::default(),
+            open_pins: Mutex::default(),
             recent_clips: Mutex::default(),
             piece_bytes: geometry.piece_bytes(),
             insertions: Notify::new(),
@@ -170,11 +191,26 @@ impl Pins {
         PinGuard { pin: Some(entries[index].pin.clone()), pins: self.clone() }
     }
 
+    /// Makes [`Self::replace_data`] apply to `pin` until the result is dropped.
+    pub fn register_open_pin(&self, pin: Pin) -> Arc<OpenPin> {
+        let (open_pin, mut open_pins) =
+            (Arc::new(OpenPin { pin, replacement: Mutex::default() }), self.open_pins.lock());
+        open_pins.retain(|other| other.strong_count() > 0);
+        open_pins.push(Arc::downgrade(&open_pin));
+        open_pin
+    }
+
     /// Makes the pins of `version` hold `data` instead of another copy, which can be damaged.
     pub fn replace_data(&self, version: ClipVersion, data: &VersionData) {
+        // Dropping a request locks the phone's state, so none is dropped under these locks.
+        let open_pins = self.open_pins.lock().clone();
+        for open_pin in open_pins.iter().filter_map(Weak::upgrade) {
+            if open_pin.get_current_pin().is_replaced_by(version, data) {
+                let _previous_data = open_pin.replacement.lock().replace(data.clone());
+            }
+        }
         for entry in self.entries.lock().iter_mut() {
-            if entry.pin.version == version && entry.pin.data.is_complete() && !entry.pin.data.shares_buffer_with(data)
-            {
+            if entry.pin.is_replaced_by(version, data) {
                 let pin = Arc::new(Pin { data: data.clone(), ..Pin::clone(&entry.pin) });
                 (entry.pin, entry.released_at) = (pin, get_timestamp());
             }

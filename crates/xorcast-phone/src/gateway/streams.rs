@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use super::body::build_streamed_body;
-use super::pins::{Pin, PinKind, Pins};
+use super::pins::{OpenPin, Pin, PinKind, Pins};
 use super::response::{HttpError, Response, VALID_HEADERS, start_response};
 use super::source::RouteContext;
 use crate::messages::{Event, encode_line};
@@ -29,7 +29,7 @@ struct OpenStream {
     id: u64,
     is_for_page: bool,
     /// The response has the strong reference.
-    pin: Weak<Pin>,
+    pin: Weak<OpenPin>,
     /// Dropping it ends the response.
     end_sender: oneshot::Sender<()>,
 }
@@ -47,7 +47,7 @@ impl OpenStreams {
             && let Some(oldest) = streams.extract_if(.., |stream| stream.is_for_page).next()
             && let Some(pin) = oldest.pin.upgrade()
         {
-            drop(pins.acquire_pin(Pin::clone(&pin)));
+            drop(pins.acquire_pin(pin.get_current_pin()));
         }
     }
 
@@ -88,8 +88,12 @@ pub(super) async fn serve_stream(
     // The page gets the URL even if the response is ended at once.
     let accepted = events.next().await;
 
-    let pin =
-        Arc::new(Pin { kind: PinKind::Stream(stream_id), clip_id, version, data: VersionData::Request(clip_request) });
+    let pin = context.pins.register_open_pin(Pin {
+        kind: PinKind::Stream(stream_id),
+        clip_id,
+        version,
+        data: VersionData::Request(clip_request),
+    });
     let ((end_sender, end_signal), is_for_page) = (oneshot::channel(), request.headers.contains_key(ORIGIN));
     open_streams
         .add_stream(OpenStream { id: stream_id, is_for_page, pin: Arc::downgrade(&pin), end_sender }, &context.pins);

@@ -231,3 +231,36 @@ async fn delete_releases_a_stream_whose_response_is_still_open() {
         timeout(TIMEOUT, download.publisher.wait_until_dropped()).await.expect("the deleted stream is pinned");
     }
 }
+
+/// journal/bug-repaired-stream-ends-at-takedown.md
+#[tokio::test]
+async fn open_stream_holds_the_copy_that_has_replaced_its_damaged_one() {
+    for newer_stream_count in [0, MAX_PAGE_STREAMS] {
+        let ((gateway, source), headers) = (start_gateway(), [("origin", "https://app.example")]);
+        gateway.allow_origin(headers[0].1).unwrap();
+        let stream_url = format!("{}/streams/slow", gateway.get_url());
+        let mut response = send_request(Method::GET, &stream_url, &headers).await;
+        let mut line = Vec::new();
+        while !line.contains(&b'\n') {
+            line.extend(response.chunk().await.unwrap().unwrap());
+        }
+        let accepted: serde_json::Value = serde_json::from_slice(&line).unwrap();
+        let read_clip = async || send_request(Method::GET, accepted["url"].as_str().unwrap(), &[]).await.bytes().await;
+
+        // The reader prefers the damaged copy, which is registered last.
+        let intact_copy = gateway.get_registry().register_clip(build_clip(), Rendition::Original, None);
+        let damaged_copy = CompletedClip { buffer: Arc::new(MemoryBuffer::default()), ..build_clip() };
+        damaged_copy.buffer.write_at(0, &generate_content()[..CLIP_BYTES / 2]).unwrap();
+        source.take_download().publisher.publish_event(RequestEvent::Completed(damaged_copy));
+        assert!(read_clip().await.unwrap() == generate_content());
+        drop(intact_copy);
+
+        // The newer streams end the response. They cannot replace its copy, because their requests fail.
+        let mut newer_responses = Vec::new();
+        for _ in 0..newer_stream_count {
+            newer_responses.push(send_request(Method::GET, &stream_url, &headers).await);
+            source.take_download().publisher.publish_error(RequestError::Cancelled);
+        }
+        assert!(timeout(TIMEOUT, read_clip()).await.unwrap().unwrap() == generate_content());
+    }
+}
