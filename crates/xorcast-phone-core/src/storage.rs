@@ -10,6 +10,12 @@ use xorcast_proto::{ContentId, Hash, PieceIndex, Term};
 /// A download takes this many times the size of its clip, for the clip and the symbol logs.
 pub(crate) const DOWNLOAD_BUFFER_COUNT: u64 = 2;
 
+/// Returns whether `error` means that a write has found no space.
+pub fn is_out_of_space(error: &io::Error) -> bool {
+    use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
+    matches!(error.kind(), StorageFull | QuotaExceeded | FileTooLarge)
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PieceRead {
     /// The output holds the piece, and it matches its stored hash.

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use xorcast_net::{ConfigError, Rejection, TokenError};
-use xorcast_phone_core::DownloadError;
+use xorcast_phone_core::{DownloadError, is_out_of_space};
 use xorcast_proto::{CellId, PhoneId, RefusalReason};
 
 #[derive(Debug, thiserror::Error)]
@@ -87,10 +87,9 @@ pub enum FillError {
 
 impl From<io::Error> for FillError {
     fn from(error: io::Error) -> Self {
-        use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
-        match error.kind() {
-            StorageFull | QuotaExceeded | FileTooLarge => Self::DiskFull(error.to_string()),
-            _ => Self::Storage(error.to_string()),
+        match is_out_of_space(&error) {
+            true => Self::DiskFull(error.to_string()),
+            false => Self::Storage(error.to_string()),
         }
     }
 }

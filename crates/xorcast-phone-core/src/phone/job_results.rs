@@ -4,7 +4,7 @@ use xorcast_proto::{SourceBytes, Term, Timestamp};
 
 use super::Phone;
 use crate::job::{SegmentOutcome, TaskOutcome};
-use crate::{DownloadError, JobResult, Output, PieceRead};
+use crate::{DownloadError, JobResult, Output, PieceRead, is_out_of_space};
 
 /// A download fails after starting a segment or the whole clip again this many times.
 const MAX_RESTARTS: u32 = 2;
@@ -132,7 +132,10 @@ impl Phone {
             SegmentOutcome::SymbolsHashed(hashes) => {
                 segment.check.as_mut().expect("a check waits for its job").local_hashes = Some(hashes);
             }
-            SegmentOutcome::LogUnreadable(error) if segment.restart_count >= MAX_RESTARTS => {
+            // A read also reports the error of a deferred write, which a new log would repeat on a full disk.
+            SegmentOutcome::LogUnreadable(error)
+                if segment.restart_count >= MAX_RESTARTS || is_out_of_space(&error.0) =>
+            {
                 return Err(error.0.into());
             }
             SegmentOutcome::LogUnreadable(_) => self.restart_segment(now, index, segment_index, outputs)?,

@@ -268,18 +268,20 @@ fn unreadable_log_of_a_decoded_segment_is_collected_again_for_the_second_decodin
 
 /// journal/bug-unreadable-symbol-log-fails-request.md
 #[test]
-fn third_unreadable_log_of_a_segment_fails_the_request_with_the_read_error() {
-    let (mut fixture, clip) = start_download();
-    fixture.deliver_pieces(PEER, &clip, [clip.list_pieces(0, 0..4), clip.list_pieces(1, 0..10)].concat());
-    for _ in 0..3 {
-        assert!(!matches!(fixture.get_last_event(1), Some(RequestEvent::Failed(_))));
-        *fixture.storage.list_buffers().last().unwrap().read_error.lock().unwrap() = Some(io::ErrorKind::UnexpectedEof);
-        fixture.deliver_pieces(PEER, &clip, clip.list_pieces(2, 0..30));
+fn unreadable_log_fails_the_request_after_two_restarts_or_on_a_full_disk() {
+    for (kind, attempt_count) in [(io::ErrorKind::UnexpectedEof, 3), (io::ErrorKind::StorageFull, 1)] {
+        let (mut fixture, clip) = start_download();
+        fixture.deliver_pieces(PEER, &clip, [clip.list_pieces(0, 0..4), clip.list_pieces(1, 0..10)].concat());
+        for _ in 0..attempt_count {
+            assert!(!matches!(fixture.get_last_event(1), Some(RequestEvent::Failed(_))));
+            *fixture.storage.list_buffers().last().unwrap().read_error.lock().unwrap() = Some(kind);
+            fixture.deliver_pieces(PEER, &clip, clip.list_pieces(2, 0..30));
+        }
+        let Some(RequestEvent::Failed(DownloadError::Storage(error))) = fixture.get_last_event(1) else {
+            panic!("expected a storage error; the last event is {:?}", fixture.get_last_event(1));
+        };
+        assert_eq!(error.kind(), kind);
     }
-    let Some(RequestEvent::Failed(DownloadError::Storage(error))) = fixture.get_last_event(1) else {
-        panic!("expected a storage error; the last event is {:?}", fixture.get_last_event(1));
-    };
-    assert_eq!(error.kind(), io::ErrorKind::UnexpectedEof);
 }
 
 #[test]
