@@ -13,13 +13,9 @@ const MAX_RENEWED_LIFETIME: Duration = Duration::from_hours(30 * 24);
 
 /// Sends nothing at revision 0, which every phone has from its app, unless a restore can have lost a later one.
 pub fn send_config(context: &Context, config: &ClusterConfig, claims: Claims, sender: &MessageSender) {
-    let (committed_revision, restore_unix_s, is_renewable) = {
+    let (committed_revision, restore_unix_s) = {
         let state = context.venue.read_state();
-        (
-            state.get_config().revision,
-            state.get_restore_time().0 / 1_000_000,
-            state.can_renew_phone_token(claims.group_id),
-        )
+        (state.get_config().revision, state.get_restore_time().0 / 1_000_000)
     };
     let is_current = context.has_majority() && !context.is_lagging() && config.revision >= committed_revision;
     // While the guard is held, the push of a recovered revision cannot precede a message that declares it lost.
@@ -30,9 +26,8 @@ pub fn send_config(context: &Context, config: &ClusterConfig, claims: Claims, se
         return;
     }
     let token_key = &context.secrets.token_key;
-    let can_renew = is_renewable
-        && config.trust.is_rotating()
-        && config.trust.token_key.without_previous_key().accepts_signer(token_key);
+    let can_renew =
+        config.trust.is_rotating() && config.trust.token_key.without_previous_key().accepts_signer(token_key);
     let renew_token = || {
         let expires_at = claims.expires_at.min(get_timestamp() + MAX_RENEWED_LIFETIME);
         Token::issue(Claims { expires_at, ..claims }, token_key).as_str().to_owned()

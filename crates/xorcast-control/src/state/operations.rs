@@ -19,17 +19,9 @@ pub(super) struct Operations {
     pub(super) is_restore_unconfirmed: bool,
     /// By ID, each with the public key that verifies it.
     staff_tokens: BTreeMap<u64, (StaffToken, [u8; 32])>,
-    /// The `phone-issuer` tokens from before format version 4. The phone tokens that they issued then have no group.
-    legacy_issuer_ids: Vec<u64>,
 }
 
 impl Operations {
-    /// Completes the conversion from format version 3.
-    pub(super) fn with_legacy_issuers(self) -> Self {
-        let issuers = self.staff_tokens.values().filter(|(token, _)| token.scope == TokenScope::PhoneIssuer);
-        Self { legacy_issuer_ids: issuers.map(|(token, _)| token.token_id).collect(), ..self }
-    }
-
     pub(super) fn require_confirmation(&mut self, restored_at: Timestamp) {
         (self.restored_at, self.is_restore_unconfirmed) = (restored_at, true);
     }
@@ -65,13 +57,6 @@ impl VenueState {
 
     pub fn has_staff_token(&self, token_id: u64) -> bool {
         self.operations.staff_tokens.contains_key(&token_id)
-    }
-
-    /// Returns whether a rotation of the keys may renew an unrevoked phone token with `group_id`. One without a group
-    /// can be from any legacy issuer, so only the retirement of its key completes the revocation of that one's phones.
-    pub fn can_renew_phone_token(&self, group_id: Option<u64>) -> bool {
-        let has_revoked_phones = |&issuer_id: &u64| self.revoked_token_ids.contains(&get_phone_group_id(issuer_id));
-        group_id.is_some() || !self.operations.legacy_issuer_ids.iter().any(has_revoked_phones)
     }
 
     /// Oldest first.

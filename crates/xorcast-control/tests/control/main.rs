@@ -23,6 +23,5 @@ mod requests;
 mod restoration;
 mod stored_format;
 mod suspensions;
-mod token_renewal;
 mod venue;
 mod withdrawn_credentials;

@@ -54,9 +54,8 @@ enum Action {
     /// Revoke a token and the tokens that it has issued, and close the connections that use them.
     ///
     /// Phone tokens from before release 0.4.0, and other tokens from before 0.3.0 or that a restore has not
-    /// recovered, have no recorded issuer. Revoke each by its own ID, or revoke the issuer and then rotate and
-    /// retire the keys. Once a `phone-issuer` token of 0.3.0 is revoked without `--keep-phone-tokens`, a rotation
-    /// renews no phone token from before 0.4.0. Otherwise it renews those of connected phones for up to 30 days.
+    /// recovered, have no recorded issuer. Revoke each by its own ID, or rotate and retire the keys.
+    /// A rotation renews the tokens of connected phones for up to 30 days, so revoke leaked ones by their IDs.
     Revoke {
         /// The ID that `token issue` printed.
         #[arg(required_unless_present = "file", conflicts_with = "file")]

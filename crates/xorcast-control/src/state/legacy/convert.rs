@@ -11,7 +11,6 @@ use xorcast_proto::{CellId, ContentId, Geometry, Manifest, PhoneId, RequestId, R
 use super::common::{Peering, Phone};
 use super::{version2 as old, version3};
 use crate::state::catalog::{Catalog, ClipEntry, VersionEntry};
-use crate::state::operations::Operations;
 use crate::state::phones::{PhoneEntry, PhoneTable};
 use crate::state::restoration::Restoration;
 use crate::state::write_revisions::WriteRevisions;
@@ -56,7 +55,7 @@ pub fn convert_state(version3::State { base: state, arrivals, totals, operations
         config: StoredConfig { revision: state.config_revision, text: state.config_text },
         totals: transcode_value((totals, Timestamp::default())),
         origin_health: transcode_value(state.origin_health),
-        operations: transcode_value::<Operations>((operations, Vec::<u64>::new())).with_legacy_issuers(),
+        operations: transcode_value(operations),
         min_admitted_deadline: Timestamp(0),
     }
 }

@@ -188,6 +188,30 @@ async fn readiness_counts_an_offline_phone_after_the_revocation_of_its_unused_to
     assert_eq!(count_phones_after_script(|_| script.to_owned()).await, 2);
 }
 
+/// journal/bug-rotation-renews-leaked-tokens.md
+#[tokio::test]
+#[should_panic(expected = "known bug: a rotation renews a revoked issuer's phone token")]
+async fn rotation_renews_no_phone_token_of_a_revoked_issuer() {
+    let _permit = crate::acquire_cluster_permit().await;
+    let directory = extract_archive("0.3.0");
+    // This token has issued the archive's phone tokens.
+    run_script(directory.path(), "cp secrets/operator.token issuer.token");
+    let script = r#"
+        xorcast token revoke --file issuer.token
+        xorcast keys rotate
+        for index in 0 1 2; do
+            kill ${replica_pids[index]}; wait ${replica_pids[index]}
+            xorcast coordinator --index $index & replica_pids[index]=$!
+            until call_api ${replica_urls[index]}/readyz; do sleep 0.2; done
+        done
+        timeout 60 bash -c 'until grep -vFf phone-1.token phone-1/renewed-token; do sleep 0.2; done' || true
+    "#;
+    run_cluster_script(&directory, script);
+    let [original, renewed] = ["phone-1.token", "phone-1/renewed-token"]
+        .map(|name| Token::load(&directory.path().join(name)).ok().map(|token| token.as_str().to_owned()));
+    assert!(renewed.is_none() || renewed == original, "known bug: a rotation renews a revoked issuer's phone token");
+}
+
 #[tokio::test]
 async fn stored_clips_get_segments() {
     let _permit = crate::acquire_cluster_permit().await;
