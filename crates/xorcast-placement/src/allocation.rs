@@ -122,14 +122,12 @@ pub fn allocate_storage(
 ///
 /// Only clip versions that `previous` lacks gain pieces, and as few clips as possible lose pieces. A cell fetches each
 /// placed piece once, so a new layout has at most [`MAX_TOP_UP_EXPANSION`](crate::MAX_TOP_UP_EXPANSION) times `k`.
-/// The versions from `first_live_content` on keep the amount from which a cell can rebuild them.
 /// The versions in `requested` lose pieces only if the others cannot free the storage above a new clip's minimum.
 /// The `origin` scheme has no radio, and downloads for at most [`TOP_UP_DURATION_S`](crate::TOP_UP_DURATION_S).
 pub fn allocate_top_up(
     parameters: &VenueParameters,
     clips: &[ClipForecast],
     previous: &Allocation,
-    first_live_content: ContentId,
     requested: &BTreeSet<ContentId>,
 ) -> Allocation {
     let previous = &previous.convert_to_quota(parameters.typical_quota_bytes);
@@ -139,11 +137,7 @@ pub fn allocate_top_up(
         _ => optimizer.find_similar_allocation(previous),
     });
     let originals = clips.iter().filter(|clip| clip.rendition == Rendition::Original).map(|clip| clip.content);
-    Revision::new(parameters, optimum, previous).revise_during_match(
-        first_live_content,
-        requested,
-        &originals.collect(),
-    )
+    Revision::new(parameters, optimum, previous).revise_during_match(requested, &originals.collect())
 }
 
 fn find_optimum(

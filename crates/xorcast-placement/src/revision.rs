@@ -133,13 +133,12 @@ impl<'a> Revision<'a> {
 
     pub(crate) fn revise_during_match(
         mut self,
-        first_live_content: ContentId,
         requested: &BTreeSet<ContentId>,
         originals: &BTreeSet<ContentId>,
     ) -> Allocation {
         match self.parameters.scheme {
             Scheme::Origin => self.add_downloaded_clips(),
-            _ => self.add_broadcast_clips(first_live_content),
+            _ => self.add_broadcast_clips(),
         }
         self.protect_requested_clips(requested, originals);
         // A phone with a large quota completes clips in their order, so a new order would start downloads.
@@ -149,7 +148,7 @@ impl<'a> Revision<'a> {
         allocation
     }
 
-    fn add_broadcast_clips(&mut self, first_live_content: ContentId) {
+    fn add_broadcast_clips(&mut self) {
         for (clip, amounts) in
             self.allocation.clips.iter_mut().zip(&mut self.amounts).filter(|(_, amounts)| amounts.is_new)
         {
@@ -164,9 +163,6 @@ impl<'a> Revision<'a> {
         for (clip, amounts) in self.allocation.clips.iter().zip(&mut self.amounts) {
             if !amounts.is_new && !clip.is_whole() {
                 amounts.minimal = (amounts.optimal * MIN_TOP_UP_PERCENT / 100).max(amounts.spread).min(amounts.optimal);
-            }
-            if !amounts.is_new && clip.layout.content >= first_live_content {
-                amounts.minimal = amounts.minimal.max(find_rebuild_amount(self.parameters, &clip.layout));
             }
         }
     }

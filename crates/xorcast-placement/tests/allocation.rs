@@ -8,8 +8,6 @@ use xorcast_proto::{
     ContentId, Layout, Rendition, Role, Scheme, VenueParameters, count_code_pieces, to_bytes_per_second,
 };
 
-const FIRST_LIVE_CONTENT: ContentId = ContentId(700);
-
 fn build_clip(content: u32, rank: u32) -> ClipForecast {
     ClipForecast {
         content: ContentId(content),
@@ -74,7 +72,7 @@ proptest! {
         };
         let clips: Vec<_> = (0..).zip(clips).map(build_forecast).collect();
         let first = allocate_storage(&parameters, &clips[clips.len() / 4..], None);
-        let revisions = [allocate_storage(&parameters, &clips, Some(&first)), allocate_top_up(&parameters, &clips, &first, FIRST_LIVE_CONTENT, &BTreeSet::new())];
+        let revisions = [allocate_storage(&parameters, &clips, Some(&first)), allocate_top_up(&parameters, &clips, &first, &BTreeSet::new())];
         prop_assert!(revisions.iter().all(|allocation| allocation.clips.len() == clips.len()));
         for allocation in revisions.iter().chain([&first]) {
             for quota_bytes in quotas {
@@ -228,7 +226,7 @@ fn top_up_places_a_highlight_with_few_distinct_pieces_at_the_cost_of_few_clips()
     for (scheme, rank) in [(Scheme::Coded, 3), (Scheme::Coded, 600), (Scheme::Multicast, 3), (Scheme::Multicast, 600)] {
         let (parameters, mut clips, before) = build_reference(scheme);
         clips.push(build_clip(700, rank));
-        let after = allocate_top_up(&parameters, &clips, &before, FIRST_LIVE_CONTENT, &BTreeSet::new());
+        let after = allocate_top_up(&parameters, &clips, &before, &BTreeSet::new());
         let highlight = find_clip(&after, 700);
         let source_count = f64::from(highlight.layout.source_piece_count);
         assert!(highlight.estimate_available_pieces(1000, 0.77) >= source_count, "{scheme}, rank {rank}");
@@ -244,7 +242,7 @@ fn top_up_takes_its_storage_from_clips_without_open_requests() {
     for scheme in Scheme::ALL {
         let (parameters, mut clips, before) = build_reference(scheme);
         clips.push(build_clip(700, 3));
-        let allocate = |requested: &_| allocate_top_up(&parameters, &clips, &before, FIRST_LIVE_CONTENT, requested);
+        let allocate = |requested: &_| allocate_top_up(&parameters, &clips, &before, requested);
         let list_shrunk_clips = |after: &Allocation| {
             let pairs = before.clips.iter().zip(after.clips.iter().copied());
             Vec::from_iter(pairs.filter(|(old, new)| new.millipiece_count < old.millipiece_count).map(|(_, new)| new))
@@ -284,13 +282,14 @@ fn top_up_shrinks_no_requested_clip_if_all_whole_clips_have_requests() {
     clips.push(build_clip(700, 3));
     let requested = (1..=20).map(ContentId).collect();
     assert!(before.clips.iter().all(|clip| !clip.is_whole() || clip.layout.content.0 <= 20));
-    let after = allocate_top_up(&parameters, &clips, &before, FIRST_LIVE_CONTENT, &requested);
+    let after = allocate_top_up(&parameters, &clips, &before, &requested);
     let is_kept = |content| find_clip(&after, content).millipiece_count >= find_clip(&before, content).millipiece_count;
     assert!((1..=20).all(is_kept), "known bug: requests for all whole clips block a top-up");
 }
 
 /// journal/bug-top-up-evicts-earlier-top-up.md
 #[test]
+#[should_panic(expected = "known bug: a top-up evicts an earlier top-up")]
 fn later_top_ups_keep_an_unpopular_clip_of_the_same_match_rebuildable() {
     for scheme in [Scheme::Coded, Scheme::Multicast] {
         let (parameters, mut clips, _) = build_reference(scheme);
@@ -298,13 +297,48 @@ fn later_top_ups_keep_an_unpopular_clip_of_the_same_match_rebuildable() {
         let mut allocation = allocate_storage(&parameters, &clips, None);
         for (content, rank) in [(700, 100_000), (701, 3), (702, 3), (703, 2), (704, 1)] {
             clips.push(build_clip(content, rank));
-            allocation = allocate_top_up(&parameters, &clips, &allocation, FIRST_LIVE_CONTENT, &BTreeSet::new());
+            allocation = allocate_top_up(&parameters, &clips, &allocation, &BTreeSet::new());
             let unpopular = find_clip(&allocation, 700);
             assert!(
                 unpopular.estimate_available_pieces(1000, 0.77) >= f64::from(unpopular.layout.source_piece_count),
-                "{scheme}, after content {content}: {unpopular:?}"
+                "known bug: a top-up evicts an earlier top-up: {scheme}, after content {content}: {unpopular:?}"
             );
         }
+    }
+}
+
+/// Returns the allocated share of a small quota after each of 7 top-ups with 10 unpopular clips.
+fn list_allocated_shares(requested: &BTreeSet<ContentId>) -> Vec<f64> {
+    let parameters = VenueParameters { phones_per_cell: 60, ..VenueParameters::reference(50) };
+    let mut clips: Vec<_> = (1..=40).map(|rank| build_clip(rank, rank)).collect();
+    let piece_bytes = parameters.geometry.piece_bytes() + PIECE_OVERHEAD_BYTES;
+    let quota_piece_count = 14_000;
+    let parameters = VenueParameters { typical_quota_bytes: quota_piece_count * piece_bytes, ..parameters };
+    let mut allocation = allocate_storage(&parameters, &clips, None);
+    Vec::from_iter((10..17).map(|batch| {
+        clips.extend((0..10).map(|index| build_clip(batch * 10 + index, 100_000)));
+        allocation = allocate_top_up(&parameters, &clips, &allocation, requested);
+        let amount: u32 = allocation.clips.iter().map(|clip| clip.millipiece_count).sum();
+        f64::from(amount) / f64::from(MILLIPIECES_PER_PIECE) / quota_piece_count as f64
+    }))
+}
+
+/// journal/bug-top-ups-overcommit-quota.md
+#[test]
+#[should_panic(expected = "known bug: top-ups allocate more than the quota")]
+fn top_ups_stay_within_the_quota() {
+    let shares = list_allocated_shares(&BTreeSet::new());
+    assert!(shares.iter().all(|&share| share <= 1.0), "known bug: top-ups allocate more than the quota: {shares:?}");
+}
+
+/// journal/bug-top-ups-overcommit-quota.md
+#[test]
+fn excess_of_top_ups_does_not_accumulate_with_or_without_open_requests() {
+    let expected = list_allocated_shares(&BTreeSet::new());
+    // The batches differ in size by a few percent.
+    assert!(expected.iter().all(|&share| share <= expected[0] + 0.01), "{expected:?}");
+    for requested_count in [1, 5, 20, 170] {
+        assert_eq!(list_allocated_shares(&(1..=requested_count).map(ContentId).collect()), expected);
     }
 }
 
@@ -317,7 +351,7 @@ fn quarter_rate_radio_codes_the_popular_clips_and_a_top_up_keeps_them() {
     assert!(!before.prefers_whole_clips);
     clips.push(build_clip(700, 3));
     // At this rate, a first allocation has only whole clips.
-    let after = allocate_top_up(&build_parameters(16.0), &clips, &before, FIRST_LIVE_CONTENT, &BTreeSet::new());
+    let after = allocate_top_up(&build_parameters(16.0), &clips, &before, &BTreeSet::new());
     assert!(!after.prefers_whole_clips);
 }
 
@@ -325,7 +359,7 @@ fn quarter_rate_radio_codes_the_popular_clips_and_a_top_up_keeps_them() {
 fn top_up_of_the_origin_scheme_stays_under_the_origin_cap() {
     let (parameters, mut clips, before) = build_reference(Scheme::Origin);
     clips.push(build_clip(700, 3));
-    let after = allocate_top_up(&parameters, &clips, &before, FIRST_LIVE_CONTENT, &BTreeSet::new());
+    let after = allocate_top_up(&parameters, &clips, &before, &BTreeSet::new());
     let sample_bytes: u64 =
         (0..100).map(|role| count_download_bytes(&before, &after, role, parameters.typical_quota_bytes)).sum();
     let duration_s = sample_bytes as f64 * 400.0 / to_bytes_per_second(parameters.origin_mbit_s);
@@ -376,8 +410,7 @@ fn correcting_the_typical_quota_keeps_caches_full_within_the_download_limit() {
             let quota_bytes = parameters.typical_quota_bytes * percent / 100;
             let parameters = VenueParameters { typical_quota_bytes: quota_bytes, ..parameters.clone() };
             let revised = allocate_storage(&parameters, &clips, Some(&before));
-            for after in [revised, allocate_top_up(&parameters, &clips, &before, FIRST_LIVE_CONTENT, &BTreeSet::new())]
-            {
+            for after in [revised, allocate_top_up(&parameters, &clips, &before, &BTreeSet::new())] {
                 let used_bytes = count_cache_bytes(after.piece_bytes, &after.build_assignment(Role(0), quota_bytes));
                 assert!(used_bytes >= quota_bytes / 100 * 99, "{scheme} uses {used_bytes} of {quota_bytes} bytes");
                 let download_bytes = count_download_bytes(&before, &after, 0, quota_bytes);

@@ -41,7 +41,6 @@ pub struct AllocationJob {
     has_enrolled_phones: bool,
     /// These never change, because a restore can have lost the enrolments of phones that have their pieces.
     restored_layouts: FxHashMap<ContentId, Layout>,
-    first_live_content: ContentId,
     /// The versions with open requests. An update that shrinks one is rejected.
     requested: BTreeSet<ContentId>,
     /// Holds the previous allocation.
@@ -52,7 +51,7 @@ impl AllocationJob {
     pub(crate) fn compute_update(self) -> Box<AllocationUpdate> {
         let previous = &self.update.allocation;
         let mut allocation = if self.update.is_top_up {
-            allocate_top_up(&self.parameters, &self.clips, previous, self.first_live_content, &self.requested)
+            allocate_top_up(&self.parameters, &self.clips, previous, &self.requested)
         } else if self.has_enrolled_phones || self.restored_layouts.is_empty() {
             allocate_storage(&self.parameters, &self.clips, self.has_enrolled_phones.then_some(previous))
         } else {
@@ -153,7 +152,6 @@ impl VenueState {
             clips,
             has_enrolled_phones,
             restored_layouts,
-            first_live_content: self.first_live_content,
             requested,
             update,
         }
