@@ -112,3 +112,32 @@ fn accepted_request_keeps_the_surplus_on_which_it_counts_during_a_match() {
         "known bug: an eviction for a top-up removes pieces of an accepted request"
     );
 }
+
+#[test]
+#[should_panic(expected = "known bug: admission counts the surplus that a phone evicts after a match")]
+fn surplus_does_not_count_after_an_assignment_without_a_fill_grant() {
+    let mut cluster = Cluster::start();
+    cluster.state.apply(&Command::SetPhase(Phase::Live));
+    remove_storage(&mut cluster);
+    // The open request defers the allocation that would replace the top-up.
+    cluster.send_request(1, 1, "clip-20");
+    cluster.advance_ms(200);
+    cluster.state.apply(&Command::SetPhase(Phase::Placement));
+    let (ticket_cell, quota_bytes) = (xorcast_proto::CellId(0), cluster.parameters.typical_quota_bytes);
+    let options = Default::default();
+    cluster.send_message(0, 1, xorcast_proto::PhoneMessage::Enrol { ticket_cell, quota_bytes, options });
+    cluster.advance_ms(200);
+    let assignment = cluster.phones[0].inbox.iter().find_map(|message| match message {
+        CoordinatorMessage::Assignment(assignment) => Some(assignment),
+        _ => None,
+    });
+    // Without a fill grant, a phone evicts its surplus at once.
+    let assignment = assignment.unwrap();
+    assert!(assignment.fill_grant.is_none());
+    assert!(assignment.entries.iter().all(|entry| entry.layout.content != CONTENT || entry.piece_count == 0));
+    assert_eq!(
+        cluster.state.get_record(PhoneId(0), CONTENT).map_or(0, |record| record.prefix_length),
+        0,
+        "known bug: admission counts the surplus that a phone evicts after a match"
+    );
+}
