@@ -75,6 +75,9 @@ const FUNCTIONS: &str = r#"
     }
 "#;
 
+/// A job can exit between the listing and its signal, such as a download from a phone that was stopped first.
+const STOP_JOBS: &str = "jobs -pr | xargs -r kill || true; wait";
+
 /// Runs `script` in the directory of a new cluster with 3 replicas and 2 origins, none of which is running.
 async fn run_cluster_script(script: &str) -> String {
     let (_permit, directory) = (crate::acquire_cluster_permit().await, tempfile::tempdir().unwrap());
@@ -88,7 +91,7 @@ async fn run_cluster_script(script: &str) -> String {
     let [replica_urls, origin_urls] =
         [xorcast_net::ServerRole::Coordinator, xorcast_net::ServerRole::Origin].map(format_urls);
     let variables = format!("replica_urls=({replica_urls}); origin_urls=({origin_urls})");
-    run_script(directory.path(), &format!("{variables}\n{FUNCTIONS}\n{script}\njobs -pr | xargs -r kill; wait"))
+    run_script(directory.path(), &format!("{variables}\n{FUNCTIONS}\n{script}\n{STOP_JOBS}"))
 }
 
 /// Linux answers on every address of 127.0.0.0/8, so a server can move and keep its reserved ports.
