@@ -1,4 +1,4 @@
-# A slow phone received up to two copies of its clip, and was late
+# A slow phone receives up to two copies of its clip, and is late
 
 State: open
 
@@ -14,19 +14,15 @@ State: open
 
 The phone discarded 0.07 to 0.54 MB for cancelled attempts. Its own final fetch, which the tester also suspected, ordered nothing in these runs.
 
-**Fix of cause 1.** While the origin has slack and a request's rescue grant has been open for 0.4 s, all its open grants count towards its direct work: a further rescue would wait behind that one.
-Once it ends, or if the origin has no slack, rescues replace preemptible grants as before.
-
-**Result.** Three of six runs took 15.1 to 15.8 s, with at most 1.07 copies. The others still took 22 to 25 s, with 1.7 to 2.0 copies.
-`xorcast workload stress --seed 14100000 --count 100` passes for `random`, `random-pauses`, `random-unplaced`, `random-combinations`, `random-mixed` and `random-crowds`.
-
-**Cost.** The rescue for a preempted grant can wait until the request's earlier rescue ends.
+**Failed attempt at cause 1.** With 1b925b6, all open grants of a request counted towards its work while the origin had slack and a rescue grant had been open for 0.4 s.
+Three of six runs took 15.1 to 15.8 s, and the others 22 to 25 s. An independent model tester (rescues) then showed that above a round trip of 0.4 s, grants that expire in transit suppress every rescue:
+at 0.7 s and 1.5 Mbit/s, 9 of 12 requests were late without a fault, and none before. The change was undone. Counting only grants that have delivered a piece is untried.
 
 **Failed attempt at cause 2.** A preemptible fetch that one origin rejected as `Expired` kept waiting for its attempt at another. With that and the planner's fix without the condition of slack, four of four runs took
 15.1 to 16.4 s, with 1.04 to 1.11 copies, and the same stress seeds passed. But the stored workload `two-stalls-801287` served 38.6% instead of 42.4%, and `stored_stress_failures_pass` requires 40%.
 Four other seeds of it served 42.1% instead of 41.0% on average, so that may be noise. Waiting only for an origin that has sent data for the fetch is untried.
 
-**Remainder.** Causes 2 and 3, and cause 1 at an origin without slack. The final fetch also counts no preemptible fetch, so it repeats those that are open in a request's last second.
+The final fetch also counts no preemptible fetch, so it repeats those that are open in a request's last second.
 
-**Tests.** `slow_link_is_granted_about_one_copy_of_a_segmented_clip` (planner) fails without the fix, with 429 pieces for 300. `started_fetch_continues_after_a_standby_rejects_its_expired_grant`
+**Tests.** `slow_link_is_granted_about_one_copy_of_a_segmented_clip` (planner, 429 pieces for 300), `started_fetch_continues_after_a_standby_rejects_its_expired_grant`
 and `timeout_at_a_standby_is_forgotten_while_the_first_origin_responds` (phone-core) are expected to fail.

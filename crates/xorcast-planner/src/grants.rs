@@ -14,7 +14,7 @@ use crate::phones::PhoneSlot;
 use crate::relays::{RelayQuery, has_relay};
 use crate::request::{Request, RequestSlot};
 use crate::schedule::{
-    CellSchedule, Class, GRANT_TIME_S, MIN_GRANT_PIECES, OUTCOME_TIME_S, OriginLoad, OriginWork, PREEMPTIBLE_LIFETIME,
+    CellSchedule, Class, GRANT_TIME_S, MIN_GRANT_PIECES, OUTCOME_TIME_S, OriginWork, PREEMPTIBLE_LIFETIME,
 };
 use crate::segments::Part;
 use crate::{PlannerOutput, bits};
@@ -93,14 +93,7 @@ impl GrantIssuer {
             if used_count >= window {
                 continue;
             }
-            // If the origin has slack, a deadline grant waits for the phone's link, where no class overtakes another.
-            let is_link_saturated = schedule.origin_load == OriginLoad::Slack
-                && self.open.has_queued_deadline_grant(now, work.part.request);
-            let covered_count = match is_link_saturated && !work.is_relayed {
-                true => self.open.count_queued_pieces(cell, work.part),
-                false => self.open.count_covered(now, cell, work, false),
-            };
-            let missing_count = (work.piece_count - covered_count).ceil();
+            let missing_count = (work.piece_count - self.open.count_covered(now, cell, work, false)).ceil();
             let count = missing_count.min((window - used_count).ceil());
             if count >= 1.0 && count >= missing_count.min(MIN_GRANT_PIECES.max(window / 4.0)) {
                 // Failed deadline grants are not refunded, so single pieces find the end of an outage.

@@ -104,22 +104,8 @@ impl OpenGrants {
         self.grants.iter().filter(|grant| is_counted(grant)).map(count_useful).sum::<usize>() as f64
     }
 
-    /// Returns the pieces of `part` that its own phone is fetching, in any class.
-    pub fn count_queued_pieces(&self, cell: &Cell, part: Part) -> f64 {
-        self.count_own_pieces(cell, part, |_| true)
-    }
-
     pub fn has_deadline_grant(&self, slot: RequestSlot) -> bool {
-        self.iterate_deadline_grants(slot).next().is_some()
-    }
-
-    /// Returns whether a deadline grant of `slot` has been open for longer than a busy origin needs.
-    pub fn has_queued_deadline_grant(&self, now: Timestamp, slot: RequestSlot) -> bool {
-        self.iterate_deadline_grants(slot).any(|grant| now.seconds_since(grant.issued_at) >= GRANT_TIME_S)
-    }
-
-    fn iterate_deadline_grants(&self, slot: RequestSlot) -> impl Iterator<Item = &OpenGrant> {
-        self.grants.iter().filter(move |grant| grant.request == Some(slot) && grant.work.class == Class::Deadline)
+        self.grants.iter().any(|grant| grant.request == Some(slot) && grant.work.class == Class::Deadline)
     }
 
     /// Returns the open pieces of `class` that are due by `due_at`.

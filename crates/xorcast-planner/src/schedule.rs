@@ -100,7 +100,6 @@ pub struct CellSchedule {
     pub demands: Vec<Demand>,
     /// The airtime of plain multicast, as a share of the venue's deadline.
     pub backlog_share: f64,
-    pub origin_load: OriginLoad,
     /// By class, and within it in the order of service.
     pub origin_work: Vec<OriginWork>,
     /// The requests for which the round has found no sender, although the schedule has counted on one.
@@ -163,7 +162,6 @@ impl CellSchedule {
         Self {
             demands,
             backlog_share,
-            origin_load,
             origin_work,
             unserved_requests: Vec::new(),
             bus_demands,
@@ -323,7 +321,6 @@ mod tests {
         let mut schedule = CellSchedule {
             demands: vec![covered, exposed],
             backlog_share: 0.0,
-            origin_load: OriginLoad::Booked,
             origin_work: Vec::new(),
             unserved_requests: Vec::new(),
             bus_demands: Default::default(),
