@@ -50,11 +50,13 @@ The testers' scripts that these files mention are not in the repository.
 - [A rotation renews the tokens of a revoked issuer](bug-rotation-renews-leaked-tokens.md)
 - [A sharer that is suspended for under 5 s can transmit after `peering off`](bug-short-suspension-outlasts-peering.md)
 - [Slow and damaged storage can still be accepted as a cache hit](bug-slow-cache-check-without-readmission.md)
-- [A slow phone received up to two copies of its clip, and was late](bug-slow-downlink-gets-duplicates.md)
+- [A slow phone receives up to two copies of its clip, and is late](bug-slow-downlink-gets-duplicates.md)
 - [From a round trip of 400 ms between all replicas, requests are refused](bug-slower-replica-links-refuse-requests.md)
 - [Without an outage reserve, requests are late when a small cell loses nearly all of its sharers](bug-small-cell-sharer-loss.md)
 - [Phones that resume reading together get their buffered data above the cap](bug-stalled-readers-exceed-cap.md)
 - [Takedowns make a phone with a large quota evict other clips](bug-takedown-evicts-other-clips.md)
+- [A top-up deletes a clip that was published earlier in the same match](bug-top-up-evicts-earlier-top-up.md)
+- [A match's top-ups allocate more than the quota](bug-top-ups-overcommit-quota.md)
 - [Undoing a mistaken `typical_quota_bytes` leaves clips unrebuildable for several matches](bug-undone-quota-change-keeps-placement.md)
 - [The planner kept ordering a clip's only holder, whose frames reached nobody](bug-unheard-sender-keeps-orders.md)
 - [No phone stores a clip that is published just before a match](bug-unplaced-clip-at-kickoff.md)
@@ -285,6 +287,7 @@ The testers' scripts that these files mention are not in the repository.
 - [A phone that restarted during a second key rotation used a retired token](bug-renewed-token-ignored.md)
 - [The URL of a completed request served an older, damaged copy](bug-repaired-clip-serves-damaged-copy.md)
 - [After a repair, an MPEG-TS playlist was computed from unwritten bytes](bug-repaired-playlist-has-holes.md)
+- [An open stream lost its repaired copy, and was cut short after a takedown](bug-repaired-stream-ends-at-takedown.md)
 - [`publish` of a directory reverted a replacement that was made during its upload](bug-repeated-check-reverts-replacement.md)
 - [An interrupted `keys rotate --discard-new-keys` could not be repeated](bug-repeated-discarding-rotation.md)
 - [A repeated request issues a second phone token](bug-repeated-phone-token-request.md)
@@ -405,7 +408,6 @@ The testers' scripts that these files mention are not in the repository.
 - [Phones that receive nothing could keep a new clip from the whole cell](bug-test-piece-blocks-placement.md)
 - [An HTML page replaced an AVI clip](bug-text-replaces-unread-video.md)
 - [Running phones ignored a changed `tolerated_stall_s`](bug-tolerated-stall-not-followed.md)
-- [A top-up deletes a clip that was published earlier in the same match](bug-top-up-evicts-earlier-top-up.md)
 - [An MPEG-TS clip's duration lacked its longer audio and its long frames](bug-transport-stream-duration.md)
 - [A seek in an MPEG-TS clip could hang or miss its position while the playlist was an estimate](bug-transport-stream-estimated-playlist.md)
 - [The fan page skipped frames of joined MPEG-TS recordings whose timestamps step forward](bug-transport-stream-forward-step.md)
@@ -418,6 +420,7 @@ The testers' scripts that these files mention are not in the repository.
 - [An unknown ID with a dot changed another clip](bug-unknown-id-changes-other-clip.md)
 - [A revocation or a retirement took an unreachable origin for a stopped one](bug-unreachable-server-counts-as-stopped.md)
 - [After a failover between origins, the cap cannot be raised during a match](bug-unreached-origin-blocks-cap-raise.md)
+- [A read error in a symbol log failed the request](bug-unreadable-symbol-log-fails-request.md)
 - [A request that no planner could renew stayed open for ever](bug-unrenewable-request-hangs.md)
 - [In `placement`, a change that needs an idle cluster refused no request, and timed out](bug-unsafe-change-starves.md)
 - [A clip that an idle bus cannot stream was always refused](bug-unstreamable-clip-always-refused.md)

@@ -20,7 +20,7 @@ so no load starves the fill or reaches a phone's read timeout.
 | 1.25, for all fetches | 8.7 s, 8.9 s | 20 s |
 | 2, for all fetches, with the budget | 9.1 s, 9.6 s, 8.4 s | 9.0 s |
 
-**Cost.** The lease holder's fill loses twice the share of the cap that fetches use, and at most half, even if its link has room for both. With a request every 20 s in the finder's venue, the holder's link stayed 97% busy, and the two accepted requests took 7.3 and 24.5 s instead of 37 and 78 s.
+**Cost.** The lease holder's fill loses twice the share of the cap that fetches use, and at most half, even if its link has room for both. With a request every 20 s in the finder's venue, the holder's link stayed 97% busy, and the two accepted requests took 7.3 and 24.5 s instead of 37 and 78 s. With requests running on an unlimited link, a tester saw an editor's download of 1 MB take up to 22 s instead of 0.1 s, and two of six fills take 40 s instead of 14 s.
 The benchmark `fill_pieces` shows no change beyond its noise.
 
 **Remainder.** Only the first has a test.

@@ -24,6 +24,8 @@ Suspicions of independent model testers and developers that no test has confirme
 | Latest fixes | A standby's dead connections may let one request displace a healthy planner. One fill's failover may block changes in `live`. `set_retired_contents` checks no revision. A second concurrent `stop()` may return before the directory is released |
 | Damage | With lying senders, two or three damaged sectors in one log restarted the segment in 5 of 18 runs, and four of those requests took 19.3 s. A full disk with one damaged sector fails an accepted request. Prefetches may compete with a request on a slow link |
 | Fills | Requests directly after the first publications left caches empty for 48 s twice. An allocation that commits just after `phase live` may carry its downloads into the next limit. A lone phone's fill by radio pauses for 10 s at a time |
+| Kickoff | After rapid changes of the phase, the cap lease bounced every 100 ms in two of three runs, without a late request. The reset of all fills may cause a burst of TLS handshakes |
+| Radios | An address that completes TLS but rejects the hello may win every race against the restored radio's address |
 | Clocks and keys | With clocks tied 20 years apart and no origin running, requests failed instead of being refused. After `--discard-new-keys`, a running phone may keep a discarded renewal of its token |
 | Media | An `-ss … -c copy` cut of an MPEG-TS file with open groups of pictures did not play in Chromium. RealMedia and NUT files are not checked, and one short MPEG program stream with a zeroed middle passed. Only ffmpeg's files have been tried, and no playlist in Safari, AVPlayer or ExoPlayer |
 | Restores | Two histories can add different origins at one index. A merge may stop a radio that only phones reach, if it has moved only its port or is behind NAT. The merge after a match may stop servers if only an outdated origin has returned. If radios run at both addresses, a merge supersedes the move. After repeating a lost publication, half of the phones reported empty ones |

@@ -94,6 +94,13 @@ A sixth read those from 3868e40 to 2ac3a2f.
 | e47f160 | Slightly weaker: the revision of a notice was no longer checked. 82ed750 restores that |
 | aaab923, 6785798 and the others | As strict as before. The stored-format fixture lacks `InMatch`, `AdoptLayouts`, `RecordCaller` and `CorrectTimes` |
 
+A seventh read those up to a074a5b, and found no weaker limit, timing, workload or seed.
+
+| Commit | Outcome |
+| --- | --- |
+| e924b91 | It replaces a new test that failed, without saying so. That test was wrong: its phone never reported its planner. The replacement has four cases and a lower limit |
+| f4a38f1, ea85598 | A case is an expected failure again, because its fix was undone |
+
 ## Tests that can fail now and then
 
 | Test | State |
@@ -102,6 +109,8 @@ A sixth read those from 3868e40 to 2ac3a2f.
 | `every_replica_counts_a_phone_that_connects_to_only_two` | It showed [a bug](bug-acknowledgement-for-previous-run.md), which is fixed |
 | `origin_to_which_only_a_fill_has_failed_over_does_not_move` | It hung in 4 of 13 runs, when the fill began before the origin knew the phase. It now waits for that (783120b) |
 | `low_rendition_keeps_its_segments_if_its_stored_copy_is_purged_during_the_upload` | It failed in 9 of 50 runs with stalled syncs, when the replaced rendition was still allocated. It now waits for the allocation (2f48b16) |
+| Every test of `operations` with a background download | The teardown failed once, when a job ended before its signal. It now ignores that (535e7d7) |
+| `idle_fetch_connections_yield_to_an_accepted_request` | One of its 600 handshakes was closed once, at a load average of 380 on 32 cores. That fits the eviction of a client that is silent for 0.1 to 2 s, but was not traced. The test is unchanged |
 | datagrams.rs | The server chooses its port, and the test has a timeout |
 | layouts.rs | Two runs failed at a load average of 140 to 180 on 20 cores: ffmpeg stalled in the first 3 s of a clip, and a load clip was refused. Neither was traced. They fit a starved decoder and load shedding. Six other runs passed |
 | under_load.rs | Six runs passed at that load, the longest request in 15.5 s |
