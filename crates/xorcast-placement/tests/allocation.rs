@@ -261,7 +261,7 @@ fn top_up_takes_its_storage_from_clips_without_open_requests() {
                 assert!(!requested.contains(&clip.layout.content), "{scheme}, round {round}: {clip:?} is requested");
                 // A formerly whole clip has no redundancy, so a cell can lack a few of its pieces.
                 let Layout { source_piece_count, placed_piece_count, .. } = clip.layout;
-                let min_share = if placed_piece_count == source_piece_count { 0.99 } else { 1.0 };
+                let min_share = if placed_piece_count == source_piece_count { 0.997 } else { 1.0 };
                 let is_rebuildable =
                     clip.estimate_available_pieces(1000, 0.77) >= min_share * f64::from(source_piece_count);
                 // Any top-up can shrink a clip to 85% of its optimum.
