@@ -188,16 +188,12 @@ async fn readiness_counts_an_offline_phone_after_the_revocation_of_its_unused_to
     assert_eq!(count_phones_after_script(|_| script.to_owned()).await, 2);
 }
 
-/// journal/bug-rotation-renews-leaked-tokens.md
-#[tokio::test]
-#[should_panic(expected = "known bug: a rotation renews a revoked issuer's phone token")]
-async fn rotation_renews_no_phone_token_of_a_revoked_issuer() {
+/// Returns whether a rotation after `first_script` renews a phone token from 0.3.0, which `issuer.token` has issued.
+async fn is_token_renewed_after(first_script: &str) -> bool {
     let _permit = crate::acquire_cluster_permit().await;
     let directory = extract_archive("0.3.0");
-    // This token has issued the archive's phone tokens.
     run_script(directory.path(), "cp secrets/operator.token issuer.token");
     let script = r#"
-        xorcast token revoke --file issuer.token
         xorcast keys rotate
         for index in 0 1 2; do
             kill ${replica_pids[index]}; wait ${replica_pids[index]}
@@ -206,10 +202,23 @@ async fn rotation_renews_no_phone_token_of_a_revoked_issuer() {
         done
         timeout 60 bash -c 'until grep -vFf phone-1.token phone-1/renewed-token; do sleep 0.2; done' || true
     "#;
-    run_cluster_script(&directory, script);
+    run_cluster_script(&directory, &[first_script, script].concat());
     let [original, renewed] = ["phone-1.token", "phone-1/renewed-token"]
         .map(|name| Token::load(&directory.path().join(name)).ok().map(|token| token.as_str().to_owned()));
-    assert!(renewed.is_none() || renewed == original, "known bug: a rotation renews a revoked issuer's phone token");
+    renewed.is_some() && renewed != original
+}
+
+#[tokio::test]
+async fn rotation_renews_a_phone_token_from_before_the_upgrade() {
+    assert!(is_token_renewed_after("").await);
+}
+
+/// journal/bug-rotation-renews-leaked-tokens.md
+#[tokio::test]
+#[should_panic(expected = "known bug: a rotation renews a revoked issuer's phone token")]
+async fn rotation_renews_no_phone_token_of_a_revoked_issuer() {
+    let is_renewed = is_token_renewed_after("xorcast token revoke --file issuer.token").await;
+    assert!(!is_renewed, "known bug: a rotation renews a revoked issuer's phone token");
 }
 
 #[tokio::test]
