@@ -3,7 +3,7 @@
 Release builds of 0.3.0 (ffd9e2e) and of the commits named below ran the same workloads.
 Every run of the comparison is listed, and each passed all checks.
 
-Served and coded shares did not change measurably. In the latest comparison of a real cell, neither did startup p99, but CPU time is 12% higher.
+Served and coded shares did not change measurably. In the latest comparison of a real cell, neither did startup p99, but CPU time is 21% higher.
 
 ## One real cell
 
@@ -66,6 +66,17 @@ In a fourth, each median is within the range of 0.3.0. Run 6 had the most conten
 | 4 | 23d62ae | 87.2% | 74.1% | 0.13 s | 0.47 s | 1.44 s | 86.9% | 487 s | 147 s |
 | 5 | 0.3.0 | 86.7% | 73.3% | 0.14 s | 0.47 s | 1.18 s | 86.4% | 415 s | 148 s |
 | 6 | 23d62ae | 86.9% | 74.1% | 0.14 s | 0.67 s | 1.93 s | 86.4% | 533 s | 152 s |
+
+In a fifth, the medians of the served share and of p99 are within the range of 0.3.0, and that of the coded share is above it. The median CPU time is 21% higher. Runs 2, 3 and 6 had contention on their host.
+
+| Run | Commit | Served | Coded share | Startup p50 | p99 | Maximum | Started within 1 s | CPU time | Duration |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 0.3.0 | 87.2% | 73.9% | 0.13 s | 0.35 s | 0.64 s | 87.2% | 568 s | 172 s |
+| 2 | edcd23a | 86.9% | 74.4% | 0.14 s | 0.47 s | 0.63 s | 86.9% | 511 s | 173 s |
+| 3 | 0.3.0 | 86.7% | 73.1% | 0.14 s | 0.52 s | 0.61 s | 86.7% | 411 s | 170 s |
+| 4 | edcd23a | 87.2% | 72.8% | 0.13 s | 0.81 s | 1.09 s | 86.7% | 494 s | 168 s |
+| 5 | 0.3.0 | 86.9% | 73.1% | 0.13 s | 0.45 s | 0.90 s | 86.9% | 395 s | 169 s |
+| 6 | edcd23a | 87.2% | 74.9% | 0.14 s | 0.48 s | 1.36 s | 86.9% | 497 s | 168 s |
 
 ## The simulated venue
 

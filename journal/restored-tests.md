@@ -100,6 +100,7 @@ A seventh read those up to a074a5b, and found no weaker limit, timing, workload 
 | --- | --- |
 | e924b91 | It replaces a new test that failed, without saying so. That test was wrong: its phone never reported its planner. The replacement has four cases and a lower limit |
 | f4a38f1, ea85598 | A case is an expected failure again, because its fix was undone |
+| 5b8466d | Its new test was relaxed after failing: three rounds instead of four, and 99% of a formerly whole clip or 85% of the optimum. An eighth reviewer, who found no weakened test up to edcd23a, had that raised to 99.7% |
 
 ## Tests that can fail now and then
 
