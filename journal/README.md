@@ -1,7 +1,7 @@
 # Journal
 
 Each `bug-*.md` file has one bug's finder, cause, fix and test; the other files record design decisions. This page lists every bug found
-since 0.3.0 by its state. An open bug has a test that is expected to fail. [leads.md](leads.md) lists the suspicions that nobody has examined.
+since 0.3.0 by its state. An open bug has a test that is expected to fail, except [the mass crashes](bug-mass-crash-delays-refusals.md). [leads.md](leads.md) lists the suspicions that nobody has examined.
 The testers' scripts that these files mention are not in the repository.
 
 ## Open
@@ -54,6 +54,7 @@ The testers' scripts that these files mention are not in the repository.
 - [From a round trip of 400 ms between all replicas, requests are refused](bug-slower-replica-links-refuse-requests.md)
 - [Without an outage reserve, requests are late when a small cell loses nearly all of its sharers](bug-small-cell-sharer-loss.md)
 - [Phones that resume reading together get their buffered data above the cap](bug-stalled-readers-exceed-cap.md)
+- [Requests are late when stalls coincide with a sharer loss at its limit](bug-stalls-with-tolerated-sharer-loss.md)
 - [Takedowns make a phone with a large quota evict other clips](bug-takedown-evicts-other-clips.md)
 - [A top-up deletes a clip that was published earlier in the same match](bug-top-up-evicts-earlier-top-up.md)
 - [A match's top-ups allocate more than the quota](bug-top-ups-overcommit-quota.md)

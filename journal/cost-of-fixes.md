@@ -96,6 +96,7 @@ Where a cell has one figure, the `requests.csv` files of 0.3.0 and 90d7106 are i
 
 With 13a833d, the three rows' means are 87.4%, 79.5% and 85.4% served, and 76.5%, 56.2% and 75.1% coded. The worst p99 is 0.40, 0.59 and 1.55 s.
 With aa00c5b, which gives spread pieces two holders, the served shares are the same, and the coded shares 76.7%, 56.3% and 75.2%. The worst p99 is 0.40, 0.61 and 1.55 s.
+With edcd23a, they are 87.4%, 79.4% and 85.4% served, and 76.7%, 56.2% and 75.2% coded, with the same worst p99.
 
 These workloads have no crash, partition or outage, so they do not show what the fixes cost during a fault. Each `bug-*.md` has its own fix's cost.
 
@@ -112,6 +113,10 @@ These workloads have no crash, partition or outage, so they do not show what the
 | 13a833d | 10000000 | 12,000 | 0 |
 | Drafts of later fixes | 11100000 to 11500000 | 4,100 in all | 0 |
 | e88b6fb | 12000000 | 12,000 | 1, outside the envelope: [`random-combinations` 12001213](bug-small-cell-sharer-loss.md), which is late with 0.3.0 too |
+| c35ab37 | 13000000 | 12,000 | 0 |
+| A draft of 1b925b6 | 14100000 | 600 | 0 |
+| 5b8466d | 14200000 | 7,300, stopped for changes of the placement | 1, at the edge of the envelope: [`random-combinations` 14200999](bug-stalls-with-tolerated-sharer-loss.md), which is late with 0.3.0 too |
+| edcd23a | 15000000 | 12,000 | 0 |
 
 The first was `xorcast workload stress --preset P --seed 4000000 --count 2000` with 90d7106, in chunks of 100 seeds, for the six `random` presets other than
 `random-excessive`. Eight chunks ended without a result while the disk was full, and were repeated. Of 12,000 seeds, 11,997 passed, and three have late requests.

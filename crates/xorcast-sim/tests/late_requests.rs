@@ -77,6 +77,14 @@ fn small_cell_with_more_opt_outs_than_tolerated_makes_no_request_late() {
     assert!(!has_failed, "known bug: a small cell has late requests after opt-outs beyond tolerated_sharer_loss");
 }
 
+/// journal/bug-stalls-with-tolerated-sharer-loss.md
+#[test]
+#[should_panic(expected = "known bug: stalls with a sharer loss at its limit")]
+fn stalls_with_a_sharer_loss_at_its_limit_make_no_request_late() {
+    let is_late = has_late_request(&load_workload("stalls-and-loss-14200999", &[]));
+    assert!(!is_late, "known bug: stalls with a sharer loss at its limit make requests late");
+}
+
 #[test]
 fn resume_that_a_partition_has_delayed_postpones_no_request() {
     assert_workload("stale-resume-3000246", 0.6);
