@@ -1,444 +1,444 @@
 # Journal
 
-Each `bug-*.md` file has one bug's finder, cause, fix and test; the other files record design decisions. This page lists every bug found
-since 0.3.0 by its state. An open bug has a test that is expected to fail, except [the mass crashes](bug-mass-crash-delays-refusals.md). [leads.md](leads.md) lists the suspicions that nobody has examined.
+Each file of `bugs/` has one bug's finder, cause, fix and test; the other files record design decisions. This page lists every bug found
+since 0.3.0 by its state. An open bug has a test that is expected to fail, except [the mass crashes](bugs/mass-crash-delays-refusals.md). [leads.md](leads.md) lists the suspicions that nobody has examined.
 The testers' scripts that these files mention are not in the repository.
 
 ## Open
 
-- [Accepted requests are late when all replicas suddenly starve](bug-all-replicas-starved.md)
-- [A change after a restore without origins drops the lost settings that they remember](bug-change-after-restore-drops-lost-settings.md)
-- [A suspended request whose connection closes can lose its capacity](bug-closed-connection-ends-reservation.md)
-- [A complete WebM or MKV recut from a pipe cannot replace a longer version](bug-complete-piped-webm-refused.md)
-- [A complete MPEG-TS file cannot replace a longer version](bug-complete-transport-stream-refused.md)
-- [A changing crowd reduces the redundancy of a cell](bug-crowd-turnover-unbalances-placement.md)
-- [A WebM or MKV file without a duration that is cut between clusters replaces a complete version](bug-cut-matroska-without-duration.md)
-- [The playlist of an MPEG-TS clip from an earlier release is partly an estimate during the download](bug-earlier-transport-stream-estimate.md)
-- [A phone that enrols before any origin has returned loses its layouts](bug-enrolment-before-origin-reverts-layouts.md)
-- [Admission counts on pieces that phones are about to evict](bug-eviction-after-admission.md)
-- [Requests that are accepted during the fill in `placement` can be late](bug-fills-delay-accepted-requests.md)
-- [A sharer can start one order after its data directory was deleted](bug-first-order-after-directory-deletion.md)
-- [Fills that began in `placement` stay outside the cap after `phase live`](bug-free-fills-outlast-kickoff.md)
-- [Nearly full sharers delete requested copies together](bug-full-sharers-delete-requested-copies.md)
-- [A directory from a time of fast clocks can displace a restore at which no origin ran](bug-future-history-without-origins.md)
-- [An idle phone without a radio link can miss catalog changes for a minute](bug-idle-phone-without-radio-misses-catalog.md)
-- [One open request for a popular clip blocked every top-up](bug-light-traffic-blocks-top-up.md)
-- [A clip whose only origin is down cannot be replaced by a smaller piped file](bug-lost-clip-not-replaceable.md)
-- [A sharer that evicts over 64 files within one deadline deletes some early](bug-many-evictions-delete-early.md)
-- [Two full fault tests with mass crashes fail on four cores](bug-mass-crash-delays-refusals.md)
-- [A cell moved back to a replica that a few phones could not reach](bug-move-back-strands-phones.md)
-- [A move stops the only replica of suspended phones](bug-move-ignores-paused-phones.md)
-- [A move relies on an origin that phones have not tried](bug-move-trusts-untried-origin.md)
-- [A seek in an MPEG-TS clip with open groups of pictures hangs](bug-open-gop-seek-hangs.md)
-- [A phone whose opt-out is still in the network gets orders](bug-order-after-opt-out.md)
-- [An outdated origin that returns during a match stops a radio that has moved since](bug-outdated-origin-stops-moved-radio.md)
-- [Overdue requests of slow phones make every cell refuse](bug-overdue-request-blocks-admission.md)
-- [Eight overloaded workloads serve less than their tests' first floors](bug-overloaded-workload-shares.md)
-- [A phone's own fill makes its accepted request late](bug-own-fill-delays-request.md)
-- [Poster reads make an accepted request late](bug-posters-delay-accepted-request.md)
-- [After an upgrade before the first match, `readiness` counts revoked phones](bug-readiness-counts-phone-revoked-after-upgrade.md)
-- [Relays with slow transmitters make requests late](bug-relay-with-slow-radio.md)
-- [Relays that reach no origin make requests late](bug-relay-without-origin.md)
-- [A repeated token request gets a later expiry](bug-repeated-token-request-extends-expiry.md)
-- [Replacing a clip with a piped file waits for minutes in a busy match](bug-replacement-waits-in-busy-match.md)
-- [After a restore, clips keep the layouts of a lost catalog](bug-restore-adopts-layouts-of-lost-catalog.md)
-- [A restore during a partly installed rotation forms no cluster](bug-restore-during-rotation.md)
-- [After a restore, phones delete the pieces that they have stored since the backup](bug-restore-evicts-refilled-pieces.md)
-- [`status` does not name the posters, titles and other writes that a restore undoes](bug-restore-undoes-unnamed-writes.md)
-- [`keys retire` missed a radio that only phones can reach](bug-retirement-misses-unreachable-radio.md)
-- [After a reboot of all replicas on earlier disk images, the old state is served while the origins are down](bug-rollback-without-origins.md)
-- [A rotation renews the tokens of a revoked issuer](bug-rotation-renews-leaked-tokens.md)
-- [A sharer that is suspended for under 5 s can transmit after `peering off`](bug-short-suspension-outlasts-peering.md)
-- [Slow and damaged storage can still be accepted as a cache hit](bug-slow-cache-check-without-readmission.md)
-- [A slow phone receives up to two copies of its clip, and is late](bug-slow-downlink-gets-duplicates.md)
-- [From a round trip of 400 ms between all replicas, requests are refused](bug-slower-replica-links-refuse-requests.md)
-- [Without an outage reserve, requests are late when a small cell loses nearly all of its sharers](bug-small-cell-sharer-loss.md)
-- [Phones that resume reading together get their buffered data above the cap](bug-stalled-readers-exceed-cap.md)
-- [Requests are late when stalls coincide with a sharer loss at its limit](bug-stalls-with-tolerated-sharer-loss.md)
-- [Takedowns make a phone with a large quota evict other clips](bug-takedown-evicts-other-clips.md)
-- [A top-up deletes a clip that was published earlier in the same match](bug-top-up-evicts-earlier-top-up.md)
-- [A match's top-ups allocate more than the quota](bug-top-ups-overcommit-quota.md)
-- [Undoing a mistaken `typical_quota_bytes` leaves clips unrebuildable for several matches](bug-undone-quota-change-keeps-placement.md)
-- [The planner kept ordering a clip's only holder, whose frames reached nobody](bug-unheard-sender-keeps-orders.md)
-- [No phone stores a clip that is published just before a match](bug-unplaced-clip-at-kickoff.md)
-- [A cache that is not verified within 2.8 s counts as intact](bug-unverified-cache-counts-as-intact.md)
-- [The origin sends the pieces of a tail clip that an unfinished cache lacks](bug-warm-up-of-tail-clips.md)
+- [Accepted requests are late when all replicas suddenly starve](bugs/all-replicas-starved.md)
+- [A change after a restore without origins drops the lost settings that they remember](bugs/change-after-restore-drops-lost-settings.md)
+- [A suspended request whose connection closes can lose its capacity](bugs/closed-connection-ends-reservation.md)
+- [A complete WebM or MKV recut from a pipe cannot replace a longer version](bugs/complete-piped-webm-refused.md)
+- [A complete MPEG-TS file cannot replace a longer version](bugs/complete-transport-stream-refused.md)
+- [A changing crowd reduces the redundancy of a cell](bugs/crowd-turnover-unbalances-placement.md)
+- [A WebM or MKV file without a duration that is cut between clusters replaces a complete version](bugs/cut-matroska-without-duration.md)
+- [The playlist of an MPEG-TS clip from an earlier release is partly an estimate during the download](bugs/earlier-transport-stream-estimate.md)
+- [A phone that enrols before any origin has returned loses its layouts](bugs/enrolment-before-origin-reverts-layouts.md)
+- [Admission counts on pieces that phones are about to evict](bugs/eviction-after-admission.md)
+- [Requests that are accepted during the fill in `placement` can be late](bugs/fills-delay-accepted-requests.md)
+- [A sharer can start one order after its data directory was deleted](bugs/first-order-after-directory-deletion.md)
+- [Fills that began in `placement` stay outside the cap after `phase live`](bugs/free-fills-outlast-kickoff.md)
+- [Nearly full sharers delete requested copies together](bugs/full-sharers-delete-requested-copies.md)
+- [A directory from a time of fast clocks can displace a restore at which no origin ran](bugs/future-history-without-origins.md)
+- [An idle phone without a radio link can miss catalog changes for a minute](bugs/idle-phone-without-radio-misses-catalog.md)
+- [One open request for a popular clip blocked every top-up](bugs/light-traffic-blocks-top-up.md)
+- [A clip whose only origin is down cannot be replaced by a smaller piped file](bugs/lost-clip-not-replaceable.md)
+- [A sharer that evicts over 64 files within one deadline deletes some early](bugs/many-evictions-delete-early.md)
+- [Two full fault tests with mass crashes fail on four cores](bugs/mass-crash-delays-refusals.md)
+- [A cell moved back to a replica that a few phones could not reach](bugs/move-back-strands-phones.md)
+- [A move stops the only replica of suspended phones](bugs/move-ignores-paused-phones.md)
+- [A move relies on an origin that phones have not tried](bugs/move-trusts-untried-origin.md)
+- [A seek in an MPEG-TS clip with open groups of pictures hangs](bugs/open-gop-seek-hangs.md)
+- [A phone whose opt-out is still in the network gets orders](bugs/order-after-opt-out.md)
+- [An outdated origin that returns during a match stops a radio that has moved since](bugs/outdated-origin-stops-moved-radio.md)
+- [Overdue requests of slow phones make every cell refuse](bugs/overdue-request-blocks-admission.md)
+- [Eight overloaded workloads serve less than their tests' first floors](bugs/overloaded-workload-shares.md)
+- [A phone's own fill makes its accepted request late](bugs/own-fill-delays-request.md)
+- [Poster reads make an accepted request late](bugs/posters-delay-accepted-request.md)
+- [After an upgrade before the first match, `readiness` counts revoked phones](bugs/readiness-counts-phone-revoked-after-upgrade.md)
+- [Relays with slow transmitters make requests late](bugs/relay-with-slow-radio.md)
+- [Relays that reach no origin make requests late](bugs/relay-without-origin.md)
+- [A repeated token request gets a later expiry](bugs/repeated-token-request-extends-expiry.md)
+- [Replacing a clip with a piped file waits for minutes in a busy match](bugs/replacement-waits-in-busy-match.md)
+- [After a restore, clips keep the layouts of a lost catalog](bugs/restore-adopts-layouts-of-lost-catalog.md)
+- [A restore during a partly installed rotation forms no cluster](bugs/restore-during-rotation.md)
+- [After a restore, phones delete the pieces that they have stored since the backup](bugs/restore-evicts-refilled-pieces.md)
+- [`status` does not name the posters, titles and other writes that a restore undoes](bugs/restore-undoes-unnamed-writes.md)
+- [`keys retire` missed a radio that only phones can reach](bugs/retirement-misses-unreachable-radio.md)
+- [After a reboot of all replicas on earlier disk images, the old state is served while the origins are down](bugs/rollback-without-origins.md)
+- [A rotation renews the tokens of a revoked issuer](bugs/rotation-renews-leaked-tokens.md)
+- [A sharer that is suspended for under 5 s can transmit after `peering off`](bugs/short-suspension-outlasts-peering.md)
+- [Slow and damaged storage can still be accepted as a cache hit](bugs/slow-cache-check-without-readmission.md)
+- [A slow phone receives up to two copies of its clip, and is late](bugs/slow-downlink-gets-duplicates.md)
+- [From a round trip of 400 ms between all replicas, requests are refused](bugs/slower-replica-links-refuse-requests.md)
+- [Without an outage reserve, requests are late when a small cell loses nearly all of its sharers](bugs/small-cell-sharer-loss.md)
+- [Phones that resume reading together get their buffered data above the cap](bugs/stalled-readers-exceed-cap.md)
+- [Requests are late when stalls coincide with a sharer loss at its limit](bugs/stalls-with-tolerated-sharer-loss.md)
+- [Takedowns make a phone with a large quota evict other clips](bugs/takedown-evicts-other-clips.md)
+- [A top-up deletes a clip that was published earlier in the same match](bugs/top-up-evicts-earlier-top-up.md)
+- [A match's top-ups allocate more than the quota](bugs/top-ups-overcommit-quota.md)
+- [Undoing a mistaken `typical_quota_bytes` leaves clips unrebuildable for several matches](bugs/undone-quota-change-keeps-placement.md)
+- [The planner kept ordering a clip's only holder, whose frames reached nobody](bugs/unheard-sender-keeps-orders.md)
+- [No phone stores a clip that is published just before a match](bugs/unplaced-clip-at-kickoff.md)
+- [A cache that is not verified within 2.8 s counts as intact](bugs/unverified-cache-counts-as-intact.md)
+- [The origin sends the pieces of a tail clip that an unfinished cache lacks](bugs/warm-up-of-tail-clips.md)
 
 ## Fixed
 
-- [An acknowledgement for the app's previous run discards request reports](bug-acknowledgement-for-previous-run.md)
-- [Overlapping `add-cell` commands from two directories both succeeded, and added one cell](bug-add-cell-from-two-directories.md)
-- [After a restore, phones evicted the clips that the backup had not allocated](bug-adopted-layouts-have-no-pieces.md)
-- [The HTTP API confirmed a publication with one copy](bug-api-publication-with-one-copy.md)
-- [Audio in a video's container replaced a video](bug-audio-file-replaces-video.md)
-- [A replica that returned after minutes was ready without its phones](bug-backoff-outlasts-outage.md)
-- [A backup could stop every replica, and an interrupted restore left a half-written directory](bug-backup-stops-replicas.md)
-- [The last part of a batch committed earlier parts whose files no origin had](bug-batch-commits-lost-file.md)
-- [A batch was repeated only if its last part failed](bug-batch-retry-of-middle-part.md)
-- [A radio outage of 0.3 s sent a cell's top-up to the origin](bug-brief-radio-outage-uses-origin.md)
-- [An accepted request failed on the cache of another cluster](bug-cache-of-another-cluster.md)
-- [Requests were accepted under a cap that cannot send a piece](bug-cap-below-one-piece.md)
-- [Posters failed while one replica was paused](bug-catalog-read-failover.md)
-- [A change of the configuration overwrote the edits of an outdated file](bug-change-overwrites-outdated-edits.md)
-- [`check` passed a second above the origins' cap](bug-check-misses-second-over-cap.md)
-- [Departing phones kept a cell on its standby without a limit](bug-churn-keeps-cell-on-standby.md)
-- [A backward step of the servers' clocks made the open requests late](bug-clock-step-delays-requests.md)
-- [After a restart with a clock that was corrected by hours, running phones were refused](bug-clock-step-outdates-epochs.md)
-- [After the servers' clocks were corrected backwards, every cell booked the whole origin](bug-clock-step-overbooks-origin.md)
-- [One replica's wrong clock can stop both origins](bug-clock-tie-stops-origins.md)
-- [A request that ended at a takeover stayed open](bug-close-ignored-after-takeover.md)
-- [`phase closed` made phones evict pieces while accepted requests were open](bug-closed-match-evicts.md)
-- [`phase closed` between two matches ended a match](bug-closed-phase-ends-match.md)
-- [Two concurrent `add-cell` commands added one cell, and one failed without a cause](bug-concurrent-add-cell.md)
-- [After a restore without origins, a change of the configuration erases a lost `keys retire`](bug-config-change-erases-retirement.md)
-- [`config set` overwrote an uncommitted edit, and a timeout of `phase placement` misreported the phase](bug-config-set-overwrites-edit.md)
-- [An origin or a radio whose disk was briefly full never stored a change of the configuration](bug-config-write-not-repeated.md)
-- [The console's last event could deny that the phone shared](bug-consent-event-order.md)
-- [The console's completed clips exhausted the disk reserve](bug-console-clips-exhaust-disk-reserve.md)
-- [The console dropped errors of invalid commands although its parent read](bug-console-drops-errors.md)
-- [An MP4 file with cover art started only when its download ended](bug-cover-art-start.md)
-- [A cluster.toml with CRLF line endings counts as having another authority](bug-crlf-configuration-refused.md)
-- [A CSV row changed another clip than that of its exact ID](bug-csv-exact-id.md)
-- [Commands disagreed about the IDs of one CSV file](bug-csv-id-spellings.md)
-- [With mixed decimal marks, a weight of 4,000 became 4](bug-csv-mixed-decimal-marks.md)
-- [A CSV file with `7,39%` and `12.5` was rejected](bug-csv-percent-counts-as-digit.md)
-- [In `clip publish --csv`, a row with a stored clip's exact ID changed another clip](bug-csv-row-changes-published-file.md)
-- [A space before a quote misread a CSV row](bug-csv-space-before-quote.md)
-- [A piped MKV file that is cut during a long caption is accepted as a low rendition](bug-cut-captioned-low-rendition.md)
-- [A cut MKV or MPEG-TS file passed as one with a long last frame](bug-cut-media-counts-as-long-frame.md)
-- [A transport stream that was cut between packets replaced the complete version](bug-cut-transport-stream-replaces.md)
-- [A truncated WebM or MKV file without a segment size replaced the complete version](bug-cut-webm-replaces.md)
-- [One damaged sector in an open download made its request late](bug-damaged-download-is-late.md)
-- [Truncated files of an HLS video replaced a good one](bug-damaged-hls-files.md)
-- [A running phone never downloaded damaged pieces again](bug-damaged-pieces-not-repaired.md)
-- [A filling phone did not replace a damaged poster](bug-damaged-poster-not-stored-again.md)
-- [The dashboard stayed on a replica without a majority](bug-dashboard-on-isolated-replica.md)
-- [A phone's default quota ignored later configurations](bug-default-quota-not-followed.md)
-- [An interrupted `config set` overrode the command that undid it](bug-delayed-config-overrides-undo.md)
-- [A delayed enrolment restored an old quota, and the phone evicted pieces](bug-delayed-enrolment.md)
-- [A report that arrived after `phase placement` counted in the next match](bug-delayed-report-in-next-match.md)
-- [A `DELETE` did not release a stream whose response was open](bug-delete-misses-open-stream.md)
-- [`DELETE` of a request's URL released the pin of the listed URL](bug-delete-releases-listed-pin.md)
-- [One `DELETE` released the pins of other streams](bug-delete-releases-other-streams.md)
-- [The DELETE of one console URL unpinned another request's URL](bug-delete-unpins-other-request.md)
-- [Requests failed after a deletion of the data directory](bug-deleted-data-directory.md)
-- [A directory lost videos of rare formats, and published source code](bug-directory-filter-mistakes.md)
-- [Dropped frames between two MPEG-TS segments froze the video](bug-dropped-frames-at-joint.md)
-- [After a takeover, phones that return early end the reservation of other suspended phones](bug-early-return-releases-suspended-requests.md)
-- [Editors' downloads of different clips moved the cap lease](bug-editor-downloads-move-lease.md)
-- [Replicas that all started on empty directories displaced the real ones](bug-empty-cluster-displaces-state.md)
-- [An empty cluster beside used origins fixed its layouts before any phone had enrolled](bug-empty-cluster-freezes-layouts.md)
-- [Replicas whose files were at revision 0 began an empty cluster beside running origins](bug-empty-cluster-ignores-origins.md)
-- [A sharer's evicted clips exceeded the storage limit](bug-evicted-clips-exceed-limits.md)
-- [An evicted copy could supply less than admission had counted on](bug-evicted-copy-supplies-less.md)
-- [After a takeover, an excluded sender stalled a new clip's placement](bug-excluded-sender-stalls-placement.md)
-- [A truncated copy passed its check if the origins were unreachable](bug-failed-download-skips-truncation-check.md)
-- [An opt-out whose write had failed was not written again](bug-failed-opt-out-write-not-retried.md)
-- [A failed `clip publish` changed the weights of other clips](bug-failed-publication-changes-weights.md)
-- [A phone whose disk was briefly full lost its renewed token](bug-failed-write-not-repeated.md)
-- [A request that failed before its acceptance counted as late](bug-failure-before-acceptance-counts-as-late.md)
-- [A phone with a fast clock discarded its renewed token](bug-fast-clock-discards-renewal.md)
-- [One replica with a fast clock stopped a restored cluster, and froze the placement after the next restore](bug-fast-replica-stops-restore.md)
-- [A file that changed during `publish` was committed corrupt](bug-file-changed-after-check.md)
-- [Phones that could not reach the lease holder stored no new clip in a match](bug-fill-does-not-move-lease.md)
-- [An origin refused the fill of a phone that had lost pieces](bug-fill-grant-for-stale-record.md)
-- [A fill moves the lease without recording a failover](bug-fill-hides-origin-failover.md)
-- [A small cell refused requests for arrivals that could not come](bug-forecast-exceeds-phones.md)
-- [The API committed a foreign certificate authority](bug-foreign-authority-committed.md)
-- [A former planner sent a cell's fills to the origin](bug-former-planner-orders-origin-fill.md)
-- [A former planner postponed a request by 80 s](bug-former-planner-postpones.md)
-- [After a partition of the planner, requests that have ended count as open](bug-former-planner-reopens-requests.md)
-- [A forward step of the servers' clocks made the open requests late](bug-forward-clock-step-delays-requests.md)
-- [A sharer transmitted for up to 10 s after its data directory was deleted](bug-frames-after-directory-deletion.md)
-- [On a full disk, a lower quota freed no space](bug-full-disk-blocks-eviction.md)
-- [Requests were late without a fault when no relay buffer was free](bug-full-relay-buffers.md)
-- [A directory from a time of fast clocks displaced a later restore](bug-future-history-displaces-restore.md)
-- [After a brief clock fault, one old directory replaced two current ones](bug-future-term-history.md)
-- [The gateway served another clip for a taken-down ID](bug-gateway-stem-serves-other-clip.md)
-- [The pacing of grants withheld a request's last piece](bug-grant-pacing-delays-last-piece.md)
-- [`HEAD /clips/{id}/index.m3u8` downloaded and pinned the clip](bug-head-below-clip-id-downloads.md)
-- [`HEAD` for a segment downloaded the whole HLS clip](bug-head-downloads-hls-clip.md)
-- [After a partition, a standby lacked exactly the sharers' connections](bug-healed-standby-without-sharers.md)
-- [A backup or directory from before a restore erased writes, or made a replica diverge](bug-histories-mix.md)
-- [A served read of `/clips/{id}/index.m3u8` counted two refusals](bug-hls-path-counts-refusals.md)
-- [An HLS video with still pictures could not replace a version](bug-hls-stills-taken-for-truncation.md)
-- [An idle cell got no new clip while its phones could not reach its planner](bug-idle-cell-keeps-unreachable-planner.md)
-- [After an outage of 16 s, idle phones stayed disconnected for up to a minute](bug-idle-phones-stay-disconnected.md)
-- [Idle sockets without a token locked out operators and phones](bug-idle-sockets-block-accept.md)
-- [An added index broke uncompressed audio, and dropped sample groups](bug-index-changes-playback.md)
-- [A cache stayed above its quota after an interrupted eviction](bug-interrupted-eviction.md)
-- [An isolated replica reported that the cluster had lost a change](bug-isolated-replica-misreports-configuration.md)
-- [Joined MPEG-TS recordings refused their low rendition](bug-joined-recordings-refuse-low-rendition.md)
-- [A browser could not play two concatenated MPEG-TS recordings](bug-joined-transport-stream.md)
-- [Apps that are killed in the background and restarted make an idle venue refuse for 30 s](bug-killed-background-app-keeps-reservation.md)
-- [A publication above 64 MiB of manifests and posters was not atomic](bug-large-batch-not-atomic.md)
-- [Requests were late when a cell's last sharer left](bug-last-relay-leaves.md)
-- [After a restore, a token that a late origin remembered survived the revocation of its issuer](bug-late-origin-token-escapes-revocation.md)
-- [A takeover over 10 s after a suspended request's deadline reserved nothing for it](bug-late-takeover-ends-reservation.md)
-- [A later backup, restored after a confirmed earlier one, revived a replaced file without naming it](bug-later-backup-hides-replacement.md)
-- [A leader without a quorum blocked the election for 15 s](bug-leader-without-quorum-blocks-election.md)
-- [The cap lease flapped between two healthy origins](bug-lease-flaps.md)
-- [Sharers with slow reads kept their leases, and made healthy phones' requests late](bug-lease-renewal-overtakes-orders.md)
-- [A directory that a restore under 0.3.0 had abandoned diverged when it returned after the upgrade](bug-legacy-directory-diverges.md)
-- [The playlist parser lost audio and keys, and changed unchanged videos](bug-lenient-playlist-parser.md)
-- [Storage that the download limit left empty stayed empty](bug-limited-allocation-not-continued.md)
-- [A cut link between the origins stalled every change, also outside a match](bug-link-cut-stalls-rollout.md)
-- [The current listed URL answered 404 after `clip segment`](bug-listed-url-404-after-segment.md)
-- [An origin that returned during a match lowered the cap, or stopped a server](bug-live-merge-breaks-deadlines.md)
-- [An origin whose addition a restore has lost is ignored if it returns during a match](bug-live-merge-ignores-added-origin.md)
-- [An outdated origin that returns during a match revives a replaced cap](bug-live-merge-revives-replaced-cap.md)
-- [An origin that returns during a match stops a radio whose move a restore has lost](bug-live-merge-stops-moved-radio.md)
-- [No leader was elected after the replacement of the replica with the longest log](bug-log-floor-outlives-replica.md)
-- [A complete piped MKV file whose caption outlasts the video could not replace its source](bug-long-caption-looks-truncated.md)
-- [A cell that lost every frame fetched a new clip again and again](bug-lossy-cell-refetches-new-clip.md)
-- [After a restore without origins, a lost token that revokes another escapes the revocation of its issuer](bug-lost-caller-escapes-revocation.md)
-- [Origins that remembered a lost `add-cell` followed no later configuration](bug-lost-cell-blocks-rollouts.md)
-- [A phone that knew of a lost origin missed the next rotation](bug-lost-origin-locks-out-phone.md)
-- [With no origin running, accepted requests hung for one lost symbol](bug-lost-symbol-waits-for-origin.md)
-- [`clip segment` left low renditions unsegmented](bug-low-rendition-not-segmented.md)
-- [After an upgrade, an unchanged low rendition with a start offset was refused](bug-low-rendition-start-offset.md)
-- [The planner kept ordering a lying sender that all requesters had reported](bug-lying-sole-holder.md)
-- [A publication was confirmed although no origin had its file](bug-manifest-without-file.md)
-- [A merge during a match stops a radio that only phones can reach](bug-merge-stops-radio-behind-firewall.md)
-- [A part with a misspelled `batch_id` was committed at once](bug-misspelled-batch-id.md)
-- [Shortly after a partition, a move stops the only replica that phones reach](bug-move-counts-dead-connections.md)
-- [A move stops the only replica of half of a cell](bug-move-ignores-half-of-a-cell.md)
-- [A move stopped the last origin, which one replica could not reach](bug-move-of-unreached-server.md)
-- [A move stopped the only replica that phones reached](bug-move-stops-only-reachable-replica.md)
-- [A move stopped the only origin that phones reached](bug-move-stops-reached-origin.md)
-- [A move ended the majority while one link between replicas was down](bug-move-with-missing-link.md)
-- [Movers were late if only their old cell had completed copies](bug-mover-leaves-completed-copies.md)
-- [A requester of a new clip that changed its cell waited for a saturated origin](bug-mover-waits-for-saturated-origin.md)
-- [Movers of a crowd were late in cells that had not fetched their clip](bug-movers-of-a-crowd.md)
-- [An MP4 file that was cut at its first fragment replaced a complete one](bug-mp4-cut-at-first-fragment.md)
-- [An MP4 file that was cut between fragments replaced a complete one](bug-mp4-cut-between-fragments.md)
-- [Multicast frames left a phone after its opt-out](bug-multicast-after-opt-out.md)
-- [Multicast frames outlived a suspension](bug-multicast-frames-outlive-suspension.md)
-- [An idle phone and a running fill followed a network change late](bug-network-change-while-idle.md)
-- [After a restore, no highlight started with 5% of the demand](bug-new-clip-share-after-restore.md)
-- [A slow publication of a clip that is not in the catalog undoes a takedown](bug-new-publication-undoes-takedown.md)
-- [With `replicas_per_phone`, a phone that missed the moves of its replicas never connected](bug-offline-phone-ignores-other-replicas.md)
-- [Phones that returned from a network outage took the origin from a healthy cell](bug-offline-phones-take-origin.md)
-- [A directory that was moved back, or rolled back in place, voted at once](bug-old-directory-votes.md)
-- [An origin that had missed the upgrade counted as alive](bug-old-origin-counts-as-alive.md)
-- [One phone without the standby origin blocks the move of a crashed replica](bug-one-phone-blocks-replica-move.md)
-- [Moving the only replica started an empty cluster](bug-only-replica-move.md)
-- [An opt-out waited for the console's output, or for another thread's write](bug-opt-out-waits-for-output-or-disk.md)
-- [Origins never left a partitioned replica to read the catalog](bug-origin-catalog-failover.md)
-- [Origins served earlier editor tokens while a restore was unconfirmed](bug-origin-editor-before-confirmation.md)
-- [An editor's download was outside the cap](bug-origin-editor-download-cap.md)
-- [An origin at its file limit recorded intact clips as damaged](bug-origin-file-limit-damage.md)
-- [An origin ran out of file descriptors, and accepted requests were late](bug-origin-file-limit.md)
-- [A healthy origin stood by while requests hung](bug-origin-lease-ignores-phones.md)
-- [A request whose version no origin held never ended](bug-origin-lost-version.md)
-- [An origin whose disk was briefly full never stored a revocation or a takedown](bug-origin-memory-write-not-repeated.md)
-- [With the origin down, fans and operators were told that the cell was overloaded](bug-origin-outage-reported-as-overload.md)
-- [An origin's open files grew with the different clips in its queue](bug-origin-queued-clip-files.md)
-- [An origin that had repaired its deleted store could not restart](bug-origin-repaired-store.md)
-- [An origin kept sending to a revoked phone](bug-origin-revoked-transfer.md)
-- [Requests for unknown hashes closed open clips](bug-origin-slot-eviction.md)
-- [Origins deleted a published clip against a stale catalog](bug-origin-stale-collection.md)
-- [The origins' token expired unannounced, and accepted requests hung](bug-origin-token-expiry.md)
-- [Admission counted on files that an origin had not verified](bug-origin-undetected-damage.md)
-- [Replicas that waited for an origin could not move one whose host was lost](bug-origin-wait-blocks-move.md)
-- [Another cell takes the origin capacity of suspended requests](bug-other-cell-takes-suspended-capacity.md)
-- [A phone that missed the start of the match stayed disconnected for up to a minute](bug-outage-before-match-delays-catalog.md)
-- [An editor whose cluster.toml predated the second origin committed a single copy](bug-outdated-config-commits-one-copy.md)
-- [An assignment for a quota that had been raised since evicted pieces](bug-outdated-quota-evicts.md)
-- [The overflow of a saturated bus can starve an uncached clip](bug-overflow-starves-uncached-clip.md)
-- [A batch beyond the catalog's limits was told to send its parts again](bug-oversized-batch-error.md)
-- [Packet loss on the phones' network blocks a higher cap](bug-packet-loss-blocks-cap-raise.md)
-- [An origin that was cut from the replicas kept the lease with its old cap and keys](bug-partitioned-origin-keeps-old-cap.md)
-- [After `peering off`, a takeover made most accepted requests late](bug-peering-off-takeover.md)
-- [After 8.5 minutes of stalled writes, the console ignored an opt-out](bug-periodic-saves-exhaust-pool.md)
-- [The reserves for one lossy receiver and one mover covered one request](bug-phone-with-several-requests.md)
-- [Phones keep a radio's address that a restore has lost](bug-phones-keep-lost-radio-address.md)
-- [Phones keep a revision that a restore has lost](bug-phones-keep-lost-revision.md)
-- [Pins of different kinds counted one clip several times](bug-pin-kinds-count-twice.md)
-- [A pin outlasted a takedown that a publication followed](bug-pin-outlasts-takedown.md)
-- [Honest requests exhausted the planner's limits](bug-planner-limits-exhausted.md)
-- [A request's last piece waited in a playback fetch at a saturated origin](bug-playback-fetch-delays-rescue.md)
-- [A playlist without its extension was published alone, and its takedown removed other videos](bug-playlist-without-extension.md)
-- [Posters exceeded the quota](bug-posters-exceed-quota.md)
-- [The probe of the origins asks only the phones of one replica](bug-probe-asks-one-replica.md)
-- [The probe of other phones erases the failover that protects an origin](bug-probe-erases-failover.md)
-- [A shared cache could serve fills without a token](bug-public-fill-responses.md)
-- [A `publish` undid an overlapping `clip segment` or `clip update --low-rendition`](bug-publication-reverts-low-rendition.md)
-- [A publication was confirmed with one copy](bug-publication-with-one-copy.md)
-- [`clip publish --csv` set the weight of another stored clip](bug-publish-csv-weights-other-clip.md)
-- [The radio's fallback turns a restart of the radio into a 10 s outage](bug-radio-fallback-delays-reconnection.md)
-- [Placement over the radio took the disk space that is reserved for requests](bug-radio-fill-takes-reserved-space.md)
-- [The bus radio stayed dead after a network change](bug-radio-ignores-network-change.md)
-- [The radio followed no change after all replicas had moved](bug-radio-ignores-replica-moves.md)
-- [A tolerated radio stall, or one phone, excluded a healthy holder for 20 s](bug-radio-stall-excludes-holder.md)
-- [After a restore, a 1% larger quota lifts the limit on downloads](bug-raised-quota-lifts-download-limit.md)
-- [Raising `typical_quota_bytes` evicted placed pieces](bug-raised-typical-quota-evicts-pieces.md)
-- [`readiness` counted the phones of earlier matches](bug-readiness-counts-departed-phones.md)
-- [`readiness` briefly counted no phone after `phase placement`](bug-readiness-counts-no-phone-after-match.md)
-- [`readiness` reported 89% of requests where the cell served 52%](bug-readiness-ignores-bus-loss.md)
-- [With `replicas_per_phone`, `readiness` omits phones for about a second](bug-readiness-lags-with-replicas-per-phone.md)
-- [Concurrent `readiness` queries wait in turn for a blocked replica](bug-readiness-queues-behind-blocked-replica.md)
-- [A refused `config add-cell` made a later one do nothing](bug-refused-add-cell-stays-pending.md)
-- [After a partition of a planner, an idle cell refuses repeated requests, and they stay open](bug-refused-request-stays-open.md)
-- [A request that its second admission refused counted as open for 30 to 45 s](bug-refused-second-admission-stays-open.md)
-- [`restore` refused the directory of a replica that had advised it](bug-refused-start-blocks-restore.md)
-- [A revoked phone answered `HEAD` with a retry time](bug-rejected-phone-head.md)
-- [A takedown of an unknown clip gave unrelated publications a 503](bug-rejected-write-conflicts.md)
-- [After the removal of their commit counters, abandoned directories displaced a restore](bug-removed-counter-revives-directory.md)
-- [A phone that restarted during a second key rotation used a retired token](bug-renewed-token-ignored.md)
-- [The URL of a completed request served an older, damaged copy](bug-repaired-clip-serves-damaged-copy.md)
-- [After a repair, an MPEG-TS playlist was computed from unwritten bytes](bug-repaired-playlist-has-holes.md)
-- [An open stream lost its repaired copy, and was cut short after a takedown](bug-repaired-stream-ends-at-takedown.md)
-- [`publish` of a directory reverted a replacement that was made during its upload](bug-repeated-check-reverts-replacement.md)
-- [An interrupted `keys rotate --discard-new-keys` could not be repeated](bug-repeated-discarding-rotation.md)
-- [A repeated request issues a second phone token](bug-repeated-phone-token-request.md)
-- [A successor refuses repeated requests that the former planner has booked without sharers](bug-repeated-requests-refused.md)
-- [A second restore named the wrong takedowns](bug-repeated-restore-hides-takedowns.md)
-- [Repeating an abandoned `keys rotate` discarded deferred settings](bug-repeated-rotation-drops-lost-settings.md)
-- [An interrupted and repeated `keys rotate` deleted the keys that it committed](bug-repeated-rotation-loses-keys.md)
-- [`status` still named a lost low rendition after its repetition](bug-repeated-update-stays-lost.md)
-- [Replicas on earlier copies of their directories served the old state while the origins were down](bug-replaced-directories-serve.md)
-- [Replacing an MPEG program stream first downloads the whole current version](bug-replacement-waits-for-download.md)
-- [A replay served damaged bytes as a success](bug-replay-serves-damaged-clip.md)
-- [Replays of one clip evicted the pin of another](bug-replays-evict-other-pins.md)
-- [A follower that lost only TCP to the leader kept its cells, which refused for 15 s](bug-replica-without-commits-keeps-cells.md)
-- [Running phones ignored a changed `replicas_per_phone`](bug-replicas-per-phone-not-followed.md)
-- [Publishing a lost clip again repaired nothing](bug-republication-repairs-nothing.md)
-- [A repeated publication stored a low rendition without its duration and segments](bug-republish-strips-low-segments.md)
-- [A restarted planner can release suspended phones' capacity in favour of phones that have left](bug-restart-releases-suspended-requests.md)
-- [After a takeover, the earlier requests of restarted apps made an idle venue refuse for 30 s](bug-restarted-apps-book-dead-requests.md)
-- [A restarted planner never retook its cell from a replica without phones](bug-restarted-planner-never-retakes-cell.md)
-- [After a move, a restore revived revoked tokens, or formed no cluster](bug-restore-after-move.md)
-- [A later restore applies a setting that a merge had omitted](bug-restore-applies-omitted-setting.md)
-- [After a restore as root, a plain restart needed every replica](bug-restore-as-root.md)
-- [After a restore of a backup without phones, a takedown changed the layouts of stored clips](bug-restore-changes-layouts.md)
-- [After a restore, phones that had enrolled since the backup deleted their caches](bug-restore-discards-caches.md)
-- [A restore revived takedowns unnoticed, and origins then deleted the later clips](bug-restore-drops-later-clips.md)
-- [After a restore, caches stayed 62% empty although no phone had enrolled](bug-restore-limits-first-fill.md)
-- [A restore did not name a publication that was confirmed just before the loss](bug-restore-misses-last-publication.md)
-- [A restore revived a revocation or a takedown that was confirmed just before the loss](bug-restore-misses-last-writes.md)
-- [A second restore reused content IDs and version numbers, and froze the phones' catalogs](bug-restore-reuses-identifiers.md)
-- [The restore of a backup without phones emptied the phones' caches](bug-restore-reverts-layouts.md)
-- [A backup from before `keys retire` made the retired tokens valid again](bug-restore-revives-retired-keys.md)
-- [After a restore, phones evicted the pieces of a raised quota](bug-restore-shrinks-phone-quota.md)
-- [A restore on a host with a fast clock could not be confirmed, and the next needed no confirmation](bug-restore-trusts-host-clock.md)
-- [A restore that adds a lost cell reverts the later configuration of stopped origins](bug-restored-cell-reverts-configuration.md)
-- [Commands did not wait for a resumed request](bug-resumed-request-not-awaited.md)
-- [Requests that return from a suspension use the reserve for a cell outage](bug-resumed-requests-spend-outage-reserve.md)
-- [A sharer that returned from a suspension transmitted after `peering off`](bug-resumed-sharer-transmits-after-peering-off.md)
-- [`keys retire` invalidated the token of running origins](bug-retire-invalidates-origin-token.md)
-- [`keys retire` invalidated the token of an origin that had not reached the replica](bug-retire-misses-silent-origin.md)
-- [A retired key still got acceptances renewed](bug-retired-key-renews.md)
-- [Repeating a lost `keys retire` discarded deferred settings](bug-retirement-discards-deferred-settings.md)
-- [A request failed with an invalid manifest signature during `keys retire`](bug-retirement-overtakes-acceptance.md)
-- [A report that TCP retransmits after `phase placement` counts in the next match](bug-retransmitted-report-in-next-match.md)
-- [Each retry of a slow write added another copy of it to the log](bug-retry-copies-write.md)
-- [A final refusal had a retry time](bug-retry-time-of-final-refusal.md)
-- [After `revision = 0`, a restore of a current backup reverted later settings](bug-revision-reset-reverts-settings.md)
-- [After a restore, a revocation spared the staff tokens that had been issued since the backup](bug-revocation-misses-later-tokens.md)
-- [Revoking an issuer left its phone tokens valid, and the radio accepted revoked tokens](bug-revocation-misses-phones-and-radio.md)
-- [Revoking a superseded token hides its phone from `readiness`](bug-revoked-old-token-hides-phone.md)
-- [A revoked phone's requests hung while a replica was paused](bug-revoked-request-hangs.md)
-- [A revoked token still wrote, if it had sent its headers first](bug-revoked-token-writes.md)
-- [After a rollback that lost only placement records, running phones never reported again](bug-rollback-forgets-phones.md)
-- [A rollback revived a token that an origin listed as revoked](bug-rollback-revives-revocation.md)
-- [After a rollback of all replicas, the unconfirmed cluster gave phones the old catalog](bug-rollback-serves-phones.md)
-- [A rollout after a replica's crash loop made requests late](bug-rollout-after-crash-loop-is-late.md)
-- [In `placement`, a rollout without a replacement waited for an idle cluster, and refused nothing](bug-rollout-without-replacement-never-idle.md)
-- [After a restore as root, a directory that was moved back counted as current](bug-root-restore-resets-counter.md)
-- [`keys rotate` reused the keys of a failed attempt of any age](bug-rotation-reuses-abandoned-keys.md)
-- [A held-up rollout called a running server "down"](bug-running-server-called-down.md)
-- [A second suspension was postponed by the first one's duration again](bug-second-postponement.md)
-- [A restore dropped a cell of its backup, after the restore of an earlier one](bug-second-restore-drops-cell.md)
-- [A restore dropped an origin of its backup, after the restore of an earlier one](bug-second-restore-drops-origin.md)
-- [A second restore did not name the changes of an origin that was down during the first](bug-second-restore-misses-origin.md)
-- [A second torn write of the index lost the whole cache](bug-second-torn-index-loses-cache.md)
-- [After an upgrade had been undone with its backup, the next one stopped the venue and named the opposite changes](bug-second-upgrade-shows-false-loss.md)
-- [Without a reboot, the upgrade after an undone one still stopped the venue](bug-second-upgrade-stops-venue.md)
-- [A wrong or malformed secrets file put a private key into the log](bug-secret-in-error-message.md)
-- [`check` reported `invalid_seek` for two seeks before an acceptance](bug-seek-before-acceptance.md)
-- [`clip segment` made an old clip count as the newest](bug-segment-raises-publication-index.md)
-- [`clip segment` undid another editor's low rendition](bug-segment-reverts-low-rendition.md)
-- [The merge of single settings reverted confirmed ones, and broke the way back to 0.3.0](bug-setting-merge-reverts-settings.md)
-- [A share was shown as 100.0% although requests had failed](bug-share-rounded-to-all.md)
-- [On a shared multicast medium, frames left seconds after an opt-out](bug-shared-medium-frames-after-opt-out.md)
-- [Configuration and sidecar files were published, and a transport stream was not](bug-sidecar-files.md)
-- [An origin that reached no replica kept admission paused](bug-silent-origin-holds-rollout.md)
-- [Suspended requests lost their capacity after 6 s, and took it from others on their return](bug-silent-requests-lose-capacity.md)
-- [Admission attributed a silent phone's requests to the next phone in its slot](bug-silent-requests-share-phone-slots.md)
-- [An error text without a line break replaced an AVI clip](bug-single-line-replaces-unread-video.md)
-- [A restarted replica did not retake a lightly loaded cell](bug-single-requests-cause-no-retake.md)
-- [Cache hits on slow disks took unreserved capacity, so other phones were late](bug-slow-cache-hits-take-unbooked-capacity.md)
-- [A replica sheds originals for 10 s after a CPU shortage](bug-slow-end-of-shedding.md)
-- [The planner granted a slow phone the same pieces again](bug-slow-link-repeated-grants.md)
-- [An origin with slow links to the other servers kept the cap lease from a healthy one](bug-slow-origin-keeps-lease.md)
-- [A request never completed on a slow or distant link to the origins](bug-slow-origin-link.md)
-- [Two origins with slow links traded the cap lease](bug-slow-origins-trade-lease.md)
-- [Slow reads counted as a stall, so coded delivery stopped and requests were late](bug-slow-reads-stop-coded-delivery.md)
-- [A replica behind a link below 2 MB/s never caught up](bug-slow-replica-link.md)
-- [At a round trip of 300 ms between all replicas, half of the requests were refused](bug-slow-replica-links-refuse-requests.md)
-- [A replica's slow link blocked every takeover that phones asked for](bug-slow-standby-blocks-takeover.md)
-- [A venue of under 20 cells tolerated the loss of no cell's radio or sharers](bug-small-venue-outage-default.md)
-- [A new read got a replaced or taken-down version](bug-stale-gateway-reads.md)
-- [`/clips/{id}` served another clip while the listing lagged](bug-stale-listing-serves-other-clip.md)
-- [A discarded restore hid a lost takedown that one origin had missed](bug-stale-record-hides-takedown.md)
-- [A restarted phone took its assignment and its catalog from a stale replica](bug-stale-replica-rolls-back-phone.md)
-- [A new planner gave away the capacity of a stalled phone's request](bug-stall-at-takeover.md)
-- [A cache hit was late after a tolerated stall](bug-stalled-cache-hit.md)
-- [With one stalled disk, a change of the configuration refused all requests indefinitely](bug-stalled-disk-pauses-admission.md)
-- [A stalled origin disk hung `clip publish`](bug-stalled-origin-disk.md)
-- [A replica with a stalled disk kept its cells and refused their requests](bug-stalled-replica-disk.md)
-- [Consecutive stalls of requesters made a saturated bus late](bug-stalled-requester-waits-for-origin.md)
-- [Stalled storage blocked a phone, so frames followed an opt-out and decisions were late](bug-stalled-storage-blocks-phone.md)
-- [A replica that was cut from the phones only takes over a cell without its sharers](bug-standby-cut-from-phones.md)
-- [After its partition had ended, a replica took a cell whose sharers it could not reach](bug-standby-without-phones.md)
-- [A replica that its machine starved of CPU kept its cells, and their requests were late](bug-starved-replica-keeps-cells.md)
-- [`status` showed a healthy cluster that could not commit](bug-status-healthy-without-commits.md)
-- [MPEG-TS files with one picture, or with VC-2 video, could not replace a video](bug-still-transport-stream-refused.md)
-- [A fill that a match had stopped did not continue at `phase placement`](bug-stopped-fill-not-resumed.md)
-- [One suspended phone makes a replica's move refuse all requests](bug-suspended-phone-pauses-admission.md)
-- [Suspended apps block the move of a replica](bug-suspended-phones-block-move.md)
-- [A brief suspension postponed a request by up to 80 s](bug-suspended-request-postponed.md)
-- [Phones keep a taken-down clip while fans request other clips](bug-takedown-not-purged-under-load.md)
-- [After a takedown or replacement, phones deleted a new clip while its requests were open](bug-takedown-purges-requested-copies.md)
-- [A taken-down ID that ends with an extension names another clip](bug-taken-down-id-with-extension.md)
-- [After a takeover, the requests of killed apps make an idle venue refuse for 30 s](bug-takeover-books-dead-requests.md)
-- [A takeover ends the reservation for suspended requests](bug-takeover-forgets-suspended-requests.md)
-- [A new planner fetched a new clip from the origin again](bug-takeover-refetches-top-up.md)
-- [A takeover released the capacity of suspended phones that had once reconnected](bug-takeover-releases-reconnected-phones.md)
-- [Phones that receive nothing could keep a new clip from the whole cell](bug-test-piece-blocks-placement.md)
-- [An HTML page replaced an AVI clip](bug-text-replaces-unread-video.md)
-- [Running phones ignored a changed `tolerated_stall_s`](bug-tolerated-stall-not-followed.md)
-- [An MPEG-TS clip's duration lacked its longer audio and its long frames](bug-transport-stream-duration.md)
-- [A seek in an MPEG-TS clip could hang or miss its position while the playlist was an estimate](bug-transport-stream-estimated-playlist.md)
-- [The fan page skipped frames of joined MPEG-TS recordings whose timestamps step forward](bug-transport-stream-forward-step.md)
-- [`xorcast.m3u8` returned video bytes, or an unplayable playlist](bug-transport-stream-playlist.md)
-- [A seek in an MPEG-TS clip hung, or played from up to 22 s later](bug-transport-stream-seek.md)
-- [A truncated AVI file replaced a complete one](bug-truncated-avi-replaces.md)
-- [Truncated CMAF, MP3, AC-3 and AAC segments replaced a complete HLS video](bug-truncated-cmaf-and-audio-segments.md)
-- [A truncated FLV, WMV, Ogg, MXF or MPEG program stream replaced a complete one](bug-truncated-opaque-video-replaces.md)
-- [An invalid write was committed and exhausted the replicas' memory, and an accepted duration aborted phones](bug-unbounded-write.md)
-- [An unknown ID with a dot changed another clip](bug-unknown-id-changes-other-clip.md)
-- [A revocation or a retirement took an unreachable origin for a stopped one](bug-unreachable-server-counts-as-stopped.md)
-- [After a failover between origins, the cap cannot be raised during a match](bug-unreached-origin-blocks-cap-raise.md)
-- [A read error in a symbol log failed the request](bug-unreadable-symbol-log-fails-request.md)
-- [A request that no planner could renew stayed open for ever](bug-unrenewable-request-hangs.md)
-- [In `placement`, a change that needs an idle cluster refused no request, and timed out](bug-unsafe-change-starves.md)
-- [A clip that an idle bus cannot stream was always refused](bug-unstreamable-clip-always-refused.md)
-- [A crash lost the upload count](bug-upload-count-lost.md)
-- [An upload replaced a clip that was taken down and published again meanwhile](bug-upload-overrides-republication.md)
-- [A used origin reverted the edited settings of an empty cluster](bug-used-origin-reverts-edits.md)
-- [Requests were late on a bus with a configured loss of 80%](bug-very-lossy-bus.md)
-- [Plain viewing evicted the copies on which admission had counted](bug-viewing-evicts-requested-copies.md)
-- [Apps that wake periodically block the move of a replica](bug-waking-phones-block-move.md)
-- [A warm-up in a lightly loaded venue cost the origin 15.5 copies](bug-warm-up-of-light-venue.md)
-- [The origin sent every piece of a spread clip that an unfinished cache lacked](bug-warm-up-of-spread-clips.md)
-- [Watched clips exhausted the disk reserve, and later requests failed](bug-watched-clips-exhaust-disk-reserve.md)
-- [Write errors and a crash renewed the upload budget](bug-write-errors-renew-upload-budget.md)
-- [A new write hid the loss of a takedown or a revocation](bug-write-masks-lost-writes.md)
-- [The response to a publication described a later state](bug-write-response-from-later-state.md)
-- [`clip replace`, or a retried write, undid a confirmed takedown](bug-write-undoes-takedown.md)
-- [Origin health is stale with one replica down and one wrong clock](bug-wrong-clock-keeps-stale-origin-health.md)
-- [An unfinished copy of an MP4 file replaced the complete version](bug-zero-filled-mp4-replaces.md)
-- [An unfinished copy of a ProRes or MJPEG file replaced the complete version](bug-zero-filled-prores-replaces.md)
-- [An MP4, MPEG-TS or AVI file with a zeroed middle replaced the complete version](bug-zeroed-middle-replaces.md)
+- [An acknowledgement for the app's previous run discards request reports](bugs/acknowledgement-for-previous-run.md)
+- [Overlapping `add-cell` commands from two directories both succeeded, and added one cell](bugs/add-cell-from-two-directories.md)
+- [After a restore, phones evicted the clips that the backup had not allocated](bugs/adopted-layouts-have-no-pieces.md)
+- [The HTTP API confirmed a publication with one copy](bugs/api-publication-with-one-copy.md)
+- [Audio in a video's container replaced a video](bugs/audio-file-replaces-video.md)
+- [A replica that returned after minutes was ready without its phones](bugs/backoff-outlasts-outage.md)
+- [A backup could stop every replica, and an interrupted restore left a half-written directory](bugs/backup-stops-replicas.md)
+- [The last part of a batch committed earlier parts whose files no origin had](bugs/batch-commits-lost-file.md)
+- [A batch was repeated only if its last part failed](bugs/batch-retry-of-middle-part.md)
+- [A radio outage of 0.3 s sent a cell's top-up to the origin](bugs/brief-radio-outage-uses-origin.md)
+- [An accepted request failed on the cache of another cluster](bugs/cache-of-another-cluster.md)
+- [Requests were accepted under a cap that cannot send a piece](bugs/cap-below-one-piece.md)
+- [Posters failed while one replica was paused](bugs/catalog-read-failover.md)
+- [A change of the configuration overwrote the edits of an outdated file](bugs/change-overwrites-outdated-edits.md)
+- [`check` passed a second above the origins' cap](bugs/check-misses-second-over-cap.md)
+- [Departing phones kept a cell on its standby without a limit](bugs/churn-keeps-cell-on-standby.md)
+- [A backward step of the servers' clocks made the open requests late](bugs/clock-step-delays-requests.md)
+- [After a restart with a clock that was corrected by hours, running phones were refused](bugs/clock-step-outdates-epochs.md)
+- [After the servers' clocks were corrected backwards, every cell booked the whole origin](bugs/clock-step-overbooks-origin.md)
+- [One replica's wrong clock can stop both origins](bugs/clock-tie-stops-origins.md)
+- [A request that ended at a takeover stayed open](bugs/close-ignored-after-takeover.md)
+- [`phase closed` made phones evict pieces while accepted requests were open](bugs/closed-match-evicts.md)
+- [`phase closed` between two matches ended a match](bugs/closed-phase-ends-match.md)
+- [Two concurrent `add-cell` commands added one cell, and one failed without a cause](bugs/concurrent-add-cell.md)
+- [After a restore without origins, a change of the configuration erases a lost `keys retire`](bugs/config-change-erases-retirement.md)
+- [`config set` overwrote an uncommitted edit, and a timeout of `phase placement` misreported the phase](bugs/config-set-overwrites-edit.md)
+- [An origin or a radio whose disk was briefly full never stored a change of the configuration](bugs/config-write-not-repeated.md)
+- [The console's last event could deny that the phone shared](bugs/consent-event-order.md)
+- [The console's completed clips exhausted the disk reserve](bugs/console-clips-exhaust-disk-reserve.md)
+- [The console dropped errors of invalid commands although its parent read](bugs/console-drops-errors.md)
+- [An MP4 file with cover art started only when its download ended](bugs/cover-art-start.md)
+- [A cluster.toml with CRLF line endings counts as having another authority](bugs/crlf-configuration-refused.md)
+- [A CSV row changed another clip than that of its exact ID](bugs/csv-exact-id.md)
+- [Commands disagreed about the IDs of one CSV file](bugs/csv-id-spellings.md)
+- [With mixed decimal marks, a weight of 4,000 became 4](bugs/csv-mixed-decimal-marks.md)
+- [A CSV file with `7,39%` and `12.5` was rejected](bugs/csv-percent-counts-as-digit.md)
+- [In `clip publish --csv`, a row with a stored clip's exact ID changed another clip](bugs/csv-row-changes-published-file.md)
+- [A space before a quote misread a CSV row](bugs/csv-space-before-quote.md)
+- [A piped MKV file that is cut during a long caption is accepted as a low rendition](bugs/cut-captioned-low-rendition.md)
+- [A cut MKV or MPEG-TS file passed as one with a long last frame](bugs/cut-media-counts-as-long-frame.md)
+- [A transport stream that was cut between packets replaced the complete version](bugs/cut-transport-stream-replaces.md)
+- [A truncated WebM or MKV file without a segment size replaced the complete version](bugs/cut-webm-replaces.md)
+- [One damaged sector in an open download made its request late](bugs/damaged-download-is-late.md)
+- [Truncated files of an HLS video replaced a good one](bugs/damaged-hls-files.md)
+- [A running phone never downloaded damaged pieces again](bugs/damaged-pieces-not-repaired.md)
+- [A filling phone did not replace a damaged poster](bugs/damaged-poster-not-stored-again.md)
+- [The dashboard stayed on a replica without a majority](bugs/dashboard-on-isolated-replica.md)
+- [A phone's default quota ignored later configurations](bugs/default-quota-not-followed.md)
+- [An interrupted `config set` overrode the command that undid it](bugs/delayed-config-overrides-undo.md)
+- [A delayed enrolment restored an old quota, and the phone evicted pieces](bugs/delayed-enrolment.md)
+- [A report that arrived after `phase placement` counted in the next match](bugs/delayed-report-in-next-match.md)
+- [A `DELETE` did not release a stream whose response was open](bugs/delete-misses-open-stream.md)
+- [`DELETE` of a request's URL released the pin of the listed URL](bugs/delete-releases-listed-pin.md)
+- [One `DELETE` released the pins of other streams](bugs/delete-releases-other-streams.md)
+- [The DELETE of one console URL unpinned another request's URL](bugs/delete-unpins-other-request.md)
+- [Requests failed after a deletion of the data directory](bugs/deleted-data-directory.md)
+- [A directory lost videos of rare formats, and published source code](bugs/directory-filter-mistakes.md)
+- [Dropped frames between two MPEG-TS segments froze the video](bugs/dropped-frames-at-joint.md)
+- [After a takeover, phones that return early end the reservation of other suspended phones](bugs/early-return-releases-suspended-requests.md)
+- [Editors' downloads of different clips moved the cap lease](bugs/editor-downloads-move-lease.md)
+- [Replicas that all started on empty directories displaced the real ones](bugs/empty-cluster-displaces-state.md)
+- [An empty cluster beside used origins fixed its layouts before any phone had enrolled](bugs/empty-cluster-freezes-layouts.md)
+- [Replicas whose files were at revision 0 began an empty cluster beside running origins](bugs/empty-cluster-ignores-origins.md)
+- [A sharer's evicted clips exceeded the storage limit](bugs/evicted-clips-exceed-limits.md)
+- [An evicted copy could supply less than admission had counted on](bugs/evicted-copy-supplies-less.md)
+- [After a takeover, an excluded sender stalled a new clip's placement](bugs/excluded-sender-stalls-placement.md)
+- [A truncated copy passed its check if the origins were unreachable](bugs/failed-download-skips-truncation-check.md)
+- [An opt-out whose write had failed was not written again](bugs/failed-opt-out-write-not-retried.md)
+- [A failed `clip publish` changed the weights of other clips](bugs/failed-publication-changes-weights.md)
+- [A phone whose disk was briefly full lost its renewed token](bugs/failed-write-not-repeated.md)
+- [A request that failed before its acceptance counted as late](bugs/failure-before-acceptance-counts-as-late.md)
+- [A phone with a fast clock discarded its renewed token](bugs/fast-clock-discards-renewal.md)
+- [One replica with a fast clock stopped a restored cluster, and froze the placement after the next restore](bugs/fast-replica-stops-restore.md)
+- [A file that changed during `publish` was committed corrupt](bugs/file-changed-after-check.md)
+- [Phones that could not reach the lease holder stored no new clip in a match](bugs/fill-does-not-move-lease.md)
+- [An origin refused the fill of a phone that had lost pieces](bugs/fill-grant-for-stale-record.md)
+- [A fill moves the lease without recording a failover](bugs/fill-hides-origin-failover.md)
+- [A small cell refused requests for arrivals that could not come](bugs/forecast-exceeds-phones.md)
+- [The API committed a foreign certificate authority](bugs/foreign-authority-committed.md)
+- [A former planner sent a cell's fills to the origin](bugs/former-planner-orders-origin-fill.md)
+- [A former planner postponed a request by 80 s](bugs/former-planner-postpones.md)
+- [After a partition of the planner, requests that have ended count as open](bugs/former-planner-reopens-requests.md)
+- [A forward step of the servers' clocks made the open requests late](bugs/forward-clock-step-delays-requests.md)
+- [A sharer transmitted for up to 10 s after its data directory was deleted](bugs/frames-after-directory-deletion.md)
+- [On a full disk, a lower quota freed no space](bugs/full-disk-blocks-eviction.md)
+- [Requests were late without a fault when no relay buffer was free](bugs/full-relay-buffers.md)
+- [A directory from a time of fast clocks displaced a later restore](bugs/future-history-displaces-restore.md)
+- [After a brief clock fault, one old directory replaced two current ones](bugs/future-term-history.md)
+- [The gateway served another clip for a taken-down ID](bugs/gateway-stem-serves-other-clip.md)
+- [The pacing of grants withheld a request's last piece](bugs/grant-pacing-delays-last-piece.md)
+- [`HEAD /clips/{id}/index.m3u8` downloaded and pinned the clip](bugs/head-below-clip-id-downloads.md)
+- [`HEAD` for a segment downloaded the whole HLS clip](bugs/head-downloads-hls-clip.md)
+- [After a partition, a standby lacked exactly the sharers' connections](bugs/healed-standby-without-sharers.md)
+- [A backup or directory from before a restore erased writes, or made a replica diverge](bugs/histories-mix.md)
+- [A served read of `/clips/{id}/index.m3u8` counted two refusals](bugs/hls-path-counts-refusals.md)
+- [An HLS video with still pictures could not replace a version](bugs/hls-stills-taken-for-truncation.md)
+- [An idle cell got no new clip while its phones could not reach its planner](bugs/idle-cell-keeps-unreachable-planner.md)
+- [After an outage of 16 s, idle phones stayed disconnected for up to a minute](bugs/idle-phones-stay-disconnected.md)
+- [Idle sockets without a token locked out operators and phones](bugs/idle-sockets-block-accept.md)
+- [An added index broke uncompressed audio, and dropped sample groups](bugs/index-changes-playback.md)
+- [A cache stayed above its quota after an interrupted eviction](bugs/interrupted-eviction.md)
+- [An isolated replica reported that the cluster had lost a change](bugs/isolated-replica-misreports-configuration.md)
+- [Joined MPEG-TS recordings refused their low rendition](bugs/joined-recordings-refuse-low-rendition.md)
+- [A browser could not play two concatenated MPEG-TS recordings](bugs/joined-transport-stream.md)
+- [Apps that are killed in the background and restarted make an idle venue refuse for 30 s](bugs/killed-background-app-keeps-reservation.md)
+- [A publication above 64 MiB of manifests and posters was not atomic](bugs/large-batch-not-atomic.md)
+- [Requests were late when a cell's last sharer left](bugs/last-relay-leaves.md)
+- [After a restore, a token that a late origin remembered survived the revocation of its issuer](bugs/late-origin-token-escapes-revocation.md)
+- [A takeover over 10 s after a suspended request's deadline reserved nothing for it](bugs/late-takeover-ends-reservation.md)
+- [A later backup, restored after a confirmed earlier one, revived a replaced file without naming it](bugs/later-backup-hides-replacement.md)
+- [A leader without a quorum blocked the election for 15 s](bugs/leader-without-quorum-blocks-election.md)
+- [The cap lease flapped between two healthy origins](bugs/lease-flaps.md)
+- [Sharers with slow reads kept their leases, and made healthy phones' requests late](bugs/lease-renewal-overtakes-orders.md)
+- [A directory that a restore under 0.3.0 had abandoned diverged when it returned after the upgrade](bugs/legacy-directory-diverges.md)
+- [The playlist parser lost audio and keys, and changed unchanged videos](bugs/lenient-playlist-parser.md)
+- [Storage that the download limit left empty stayed empty](bugs/limited-allocation-not-continued.md)
+- [A cut link between the origins stalled every change, also outside a match](bugs/link-cut-stalls-rollout.md)
+- [The current listed URL answered 404 after `clip segment`](bugs/listed-url-404-after-segment.md)
+- [An origin that returned during a match lowered the cap, or stopped a server](bugs/live-merge-breaks-deadlines.md)
+- [An origin whose addition a restore has lost is ignored if it returns during a match](bugs/live-merge-ignores-added-origin.md)
+- [An outdated origin that returns during a match revives a replaced cap](bugs/live-merge-revives-replaced-cap.md)
+- [An origin that returns during a match stops a radio whose move a restore has lost](bugs/live-merge-stops-moved-radio.md)
+- [No leader was elected after the replacement of the replica with the longest log](bugs/log-floor-outlives-replica.md)
+- [A complete piped MKV file whose caption outlasts the video could not replace its source](bugs/long-caption-looks-truncated.md)
+- [A cell that lost every frame fetched a new clip again and again](bugs/lossy-cell-refetches-new-clip.md)
+- [After a restore without origins, a lost token that revokes another escapes the revocation of its issuer](bugs/lost-caller-escapes-revocation.md)
+- [Origins that remembered a lost `add-cell` followed no later configuration](bugs/lost-cell-blocks-rollouts.md)
+- [A phone that knew of a lost origin missed the next rotation](bugs/lost-origin-locks-out-phone.md)
+- [With no origin running, accepted requests hung for one lost symbol](bugs/lost-symbol-waits-for-origin.md)
+- [`clip segment` left low renditions unsegmented](bugs/low-rendition-not-segmented.md)
+- [After an upgrade, an unchanged low rendition with a start offset was refused](bugs/low-rendition-start-offset.md)
+- [The planner kept ordering a lying sender that all requesters had reported](bugs/lying-sole-holder.md)
+- [A publication was confirmed although no origin had its file](bugs/manifest-without-file.md)
+- [A merge during a match stops a radio that only phones can reach](bugs/merge-stops-radio-behind-firewall.md)
+- [A part with a misspelled `batch_id` was committed at once](bugs/misspelled-batch-id.md)
+- [Shortly after a partition, a move stops the only replica that phones reach](bugs/move-counts-dead-connections.md)
+- [A move stops the only replica of half of a cell](bugs/move-ignores-half-of-a-cell.md)
+- [A move stopped the last origin, which one replica could not reach](bugs/move-of-unreached-server.md)
+- [A move stopped the only replica that phones reached](bugs/move-stops-only-reachable-replica.md)
+- [A move stopped the only origin that phones reached](bugs/move-stops-reached-origin.md)
+- [A move ended the majority while one link between replicas was down](bugs/move-with-missing-link.md)
+- [Movers were late if only their old cell had completed copies](bugs/mover-leaves-completed-copies.md)
+- [A requester of a new clip that changed its cell waited for a saturated origin](bugs/mover-waits-for-saturated-origin.md)
+- [Movers of a crowd were late in cells that had not fetched their clip](bugs/movers-of-a-crowd.md)
+- [An MP4 file that was cut at its first fragment replaced a complete one](bugs/mp4-cut-at-first-fragment.md)
+- [An MP4 file that was cut between fragments replaced a complete one](bugs/mp4-cut-between-fragments.md)
+- [Multicast frames left a phone after its opt-out](bugs/multicast-after-opt-out.md)
+- [Multicast frames outlived a suspension](bugs/multicast-frames-outlive-suspension.md)
+- [An idle phone and a running fill followed a network change late](bugs/network-change-while-idle.md)
+- [After a restore, no highlight started with 5% of the demand](bugs/new-clip-share-after-restore.md)
+- [A slow publication of a clip that is not in the catalog undoes a takedown](bugs/new-publication-undoes-takedown.md)
+- [With `replicas_per_phone`, a phone that missed the moves of its replicas never connected](bugs/offline-phone-ignores-other-replicas.md)
+- [Phones that returned from a network outage took the origin from a healthy cell](bugs/offline-phones-take-origin.md)
+- [A directory that was moved back, or rolled back in place, voted at once](bugs/old-directory-votes.md)
+- [An origin that had missed the upgrade counted as alive](bugs/old-origin-counts-as-alive.md)
+- [One phone without the standby origin blocks the move of a crashed replica](bugs/one-phone-blocks-replica-move.md)
+- [Moving the only replica started an empty cluster](bugs/only-replica-move.md)
+- [An opt-out waited for the console's output, or for another thread's write](bugs/opt-out-waits-for-output-or-disk.md)
+- [Origins never left a partitioned replica to read the catalog](bugs/origin-catalog-failover.md)
+- [Origins served earlier editor tokens while a restore was unconfirmed](bugs/origin-editor-before-confirmation.md)
+- [An editor's download was outside the cap](bugs/origin-editor-download-cap.md)
+- [An origin at its file limit recorded intact clips as damaged](bugs/origin-file-limit-damage.md)
+- [An origin ran out of file descriptors, and accepted requests were late](bugs/origin-file-limit.md)
+- [A healthy origin stood by while requests hung](bugs/origin-lease-ignores-phones.md)
+- [A request whose version no origin held never ended](bugs/origin-lost-version.md)
+- [An origin whose disk was briefly full never stored a revocation or a takedown](bugs/origin-memory-write-not-repeated.md)
+- [With the origin down, fans and operators were told that the cell was overloaded](bugs/origin-outage-reported-as-overload.md)
+- [An origin's open files grew with the different clips in its queue](bugs/origin-queued-clip-files.md)
+- [An origin that had repaired its deleted store could not restart](bugs/origin-repaired-store.md)
+- [An origin kept sending to a revoked phone](bugs/origin-revoked-transfer.md)
+- [Requests for unknown hashes closed open clips](bugs/origin-slot-eviction.md)
+- [Origins deleted a published clip against a stale catalog](bugs/origin-stale-collection.md)
+- [The origins' token expired unannounced, and accepted requests hung](bugs/origin-token-expiry.md)
+- [Admission counted on files that an origin had not verified](bugs/origin-undetected-damage.md)
+- [Replicas that waited for an origin could not move one whose host was lost](bugs/origin-wait-blocks-move.md)
+- [Another cell takes the origin capacity of suspended requests](bugs/other-cell-takes-suspended-capacity.md)
+- [A phone that missed the start of the match stayed disconnected for up to a minute](bugs/outage-before-match-delays-catalog.md)
+- [An editor whose cluster.toml predated the second origin committed a single copy](bugs/outdated-config-commits-one-copy.md)
+- [An assignment for a quota that had been raised since evicted pieces](bugs/outdated-quota-evicts.md)
+- [The overflow of a saturated bus can starve an uncached clip](bugs/overflow-starves-uncached-clip.md)
+- [A batch beyond the catalog's limits was told to send its parts again](bugs/oversized-batch-error.md)
+- [Packet loss on the phones' network blocks a higher cap](bugs/packet-loss-blocks-cap-raise.md)
+- [An origin that was cut from the replicas kept the lease with its old cap and keys](bugs/partitioned-origin-keeps-old-cap.md)
+- [After `peering off`, a takeover made most accepted requests late](bugs/peering-off-takeover.md)
+- [After 8.5 minutes of stalled writes, the console ignored an opt-out](bugs/periodic-saves-exhaust-pool.md)
+- [The reserves for one lossy receiver and one mover covered one request](bugs/phone-with-several-requests.md)
+- [Phones keep a radio's address that a restore has lost](bugs/phones-keep-lost-radio-address.md)
+- [Phones keep a revision that a restore has lost](bugs/phones-keep-lost-revision.md)
+- [Pins of different kinds counted one clip several times](bugs/pin-kinds-count-twice.md)
+- [A pin outlasted a takedown that a publication followed](bugs/pin-outlasts-takedown.md)
+- [Honest requests exhausted the planner's limits](bugs/planner-limits-exhausted.md)
+- [A request's last piece waited in a playback fetch at a saturated origin](bugs/playback-fetch-delays-rescue.md)
+- [A playlist without its extension was published alone, and its takedown removed other videos](bugs/playlist-without-extension.md)
+- [Posters exceeded the quota](bugs/posters-exceed-quota.md)
+- [The probe of the origins asks only the phones of one replica](bugs/probe-asks-one-replica.md)
+- [The probe of other phones erases the failover that protects an origin](bugs/probe-erases-failover.md)
+- [A shared cache could serve fills without a token](bugs/public-fill-responses.md)
+- [A `publish` undid an overlapping `clip segment` or `clip update --low-rendition`](bugs/publication-reverts-low-rendition.md)
+- [A publication was confirmed with one copy](bugs/publication-with-one-copy.md)
+- [`clip publish --csv` set the weight of another stored clip](bugs/publish-csv-weights-other-clip.md)
+- [The radio's fallback turns a restart of the radio into a 10 s outage](bugs/radio-fallback-delays-reconnection.md)
+- [Placement over the radio took the disk space that is reserved for requests](bugs/radio-fill-takes-reserved-space.md)
+- [The bus radio stayed dead after a network change](bugs/radio-ignores-network-change.md)
+- [The radio followed no change after all replicas had moved](bugs/radio-ignores-replica-moves.md)
+- [A tolerated radio stall, or one phone, excluded a healthy holder for 20 s](bugs/radio-stall-excludes-holder.md)
+- [After a restore, a 1% larger quota lifts the limit on downloads](bugs/raised-quota-lifts-download-limit.md)
+- [Raising `typical_quota_bytes` evicted placed pieces](bugs/raised-typical-quota-evicts-pieces.md)
+- [`readiness` counted the phones of earlier matches](bugs/readiness-counts-departed-phones.md)
+- [`readiness` briefly counted no phone after `phase placement`](bugs/readiness-counts-no-phone-after-match.md)
+- [`readiness` reported 89% of requests where the cell served 52%](bugs/readiness-ignores-bus-loss.md)
+- [With `replicas_per_phone`, `readiness` omits phones for about a second](bugs/readiness-lags-with-replicas-per-phone.md)
+- [Concurrent `readiness` queries wait in turn for a blocked replica](bugs/readiness-queues-behind-blocked-replica.md)
+- [A refused `config add-cell` made a later one do nothing](bugs/refused-add-cell-stays-pending.md)
+- [After a partition of a planner, an idle cell refuses repeated requests, and they stay open](bugs/refused-request-stays-open.md)
+- [A request that its second admission refused counted as open for 30 to 45 s](bugs/refused-second-admission-stays-open.md)
+- [`restore` refused the directory of a replica that had advised it](bugs/refused-start-blocks-restore.md)
+- [A revoked phone answered `HEAD` with a retry time](bugs/rejected-phone-head.md)
+- [A takedown of an unknown clip gave unrelated publications a 503](bugs/rejected-write-conflicts.md)
+- [After the removal of their commit counters, abandoned directories displaced a restore](bugs/removed-counter-revives-directory.md)
+- [A phone that restarted during a second key rotation used a retired token](bugs/renewed-token-ignored.md)
+- [The URL of a completed request served an older, damaged copy](bugs/repaired-clip-serves-damaged-copy.md)
+- [After a repair, an MPEG-TS playlist was computed from unwritten bytes](bugs/repaired-playlist-has-holes.md)
+- [An open stream lost its repaired copy, and was cut short after a takedown](bugs/repaired-stream-ends-at-takedown.md)
+- [`publish` of a directory reverted a replacement that was made during its upload](bugs/repeated-check-reverts-replacement.md)
+- [An interrupted `keys rotate --discard-new-keys` could not be repeated](bugs/repeated-discarding-rotation.md)
+- [A repeated request issues a second phone token](bugs/repeated-phone-token-request.md)
+- [A successor refuses repeated requests that the former planner has booked without sharers](bugs/repeated-requests-refused.md)
+- [A second restore named the wrong takedowns](bugs/repeated-restore-hides-takedowns.md)
+- [Repeating an abandoned `keys rotate` discarded deferred settings](bugs/repeated-rotation-drops-lost-settings.md)
+- [An interrupted and repeated `keys rotate` deleted the keys that it committed](bugs/repeated-rotation-loses-keys.md)
+- [`status` still named a lost low rendition after its repetition](bugs/repeated-update-stays-lost.md)
+- [Replicas on earlier copies of their directories served the old state while the origins were down](bugs/replaced-directories-serve.md)
+- [Replacing an MPEG program stream first downloads the whole current version](bugs/replacement-waits-for-download.md)
+- [A replay served damaged bytes as a success](bugs/replay-serves-damaged-clip.md)
+- [Replays of one clip evicted the pin of another](bugs/replays-evict-other-pins.md)
+- [A follower that lost only TCP to the leader kept its cells, which refused for 15 s](bugs/replica-without-commits-keeps-cells.md)
+- [Running phones ignored a changed `replicas_per_phone`](bugs/replicas-per-phone-not-followed.md)
+- [Publishing a lost clip again repaired nothing](bugs/republication-repairs-nothing.md)
+- [A repeated publication stored a low rendition without its duration and segments](bugs/republish-strips-low-segments.md)
+- [A restarted planner can release suspended phones' capacity in favour of phones that have left](bugs/restart-releases-suspended-requests.md)
+- [After a takeover, the earlier requests of restarted apps made an idle venue refuse for 30 s](bugs/restarted-apps-book-dead-requests.md)
+- [A restarted planner never retook its cell from a replica without phones](bugs/restarted-planner-never-retakes-cell.md)
+- [After a move, a restore revived revoked tokens, or formed no cluster](bugs/restore-after-move.md)
+- [A later restore applies a setting that a merge had omitted](bugs/restore-applies-omitted-setting.md)
+- [After a restore as root, a plain restart needed every replica](bugs/restore-as-root.md)
+- [After a restore of a backup without phones, a takedown changed the layouts of stored clips](bugs/restore-changes-layouts.md)
+- [After a restore, phones that had enrolled since the backup deleted their caches](bugs/restore-discards-caches.md)
+- [A restore revived takedowns unnoticed, and origins then deleted the later clips](bugs/restore-drops-later-clips.md)
+- [After a restore, caches stayed 62% empty although no phone had enrolled](bugs/restore-limits-first-fill.md)
+- [A restore did not name a publication that was confirmed just before the loss](bugs/restore-misses-last-publication.md)
+- [A restore revived a revocation or a takedown that was confirmed just before the loss](bugs/restore-misses-last-writes.md)
+- [A second restore reused content IDs and version numbers, and froze the phones' catalogs](bugs/restore-reuses-identifiers.md)
+- [The restore of a backup without phones emptied the phones' caches](bugs/restore-reverts-layouts.md)
+- [A backup from before `keys retire` made the retired tokens valid again](bugs/restore-revives-retired-keys.md)
+- [After a restore, phones evicted the pieces of a raised quota](bugs/restore-shrinks-phone-quota.md)
+- [A restore on a host with a fast clock could not be confirmed, and the next needed no confirmation](bugs/restore-trusts-host-clock.md)
+- [A restore that adds a lost cell reverts the later configuration of stopped origins](bugs/restored-cell-reverts-configuration.md)
+- [Commands did not wait for a resumed request](bugs/resumed-request-not-awaited.md)
+- [Requests that return from a suspension use the reserve for a cell outage](bugs/resumed-requests-spend-outage-reserve.md)
+- [A sharer that returned from a suspension transmitted after `peering off`](bugs/resumed-sharer-transmits-after-peering-off.md)
+- [`keys retire` invalidated the token of running origins](bugs/retire-invalidates-origin-token.md)
+- [`keys retire` invalidated the token of an origin that had not reached the replica](bugs/retire-misses-silent-origin.md)
+- [A retired key still got acceptances renewed](bugs/retired-key-renews.md)
+- [Repeating a lost `keys retire` discarded deferred settings](bugs/retirement-discards-deferred-settings.md)
+- [A request failed with an invalid manifest signature during `keys retire`](bugs/retirement-overtakes-acceptance.md)
+- [A report that TCP retransmits after `phase placement` counts in the next match](bugs/retransmitted-report-in-next-match.md)
+- [Each retry of a slow write added another copy of it to the log](bugs/retry-copies-write.md)
+- [A final refusal had a retry time](bugs/retry-time-of-final-refusal.md)
+- [After `revision = 0`, a restore of a current backup reverted later settings](bugs/revision-reset-reverts-settings.md)
+- [After a restore, a revocation spared the staff tokens that had been issued since the backup](bugs/revocation-misses-later-tokens.md)
+- [Revoking an issuer left its phone tokens valid, and the radio accepted revoked tokens](bugs/revocation-misses-phones-and-radio.md)
+- [Revoking a superseded token hides its phone from `readiness`](bugs/revoked-old-token-hides-phone.md)
+- [A revoked phone's requests hung while a replica was paused](bugs/revoked-request-hangs.md)
+- [A revoked token still wrote, if it had sent its headers first](bugs/revoked-token-writes.md)
+- [After a rollback that lost only placement records, running phones never reported again](bugs/rollback-forgets-phones.md)
+- [A rollback revived a token that an origin listed as revoked](bugs/rollback-revives-revocation.md)
+- [After a rollback of all replicas, the unconfirmed cluster gave phones the old catalog](bugs/rollback-serves-phones.md)
+- [A rollout after a replica's crash loop made requests late](bugs/rollout-after-crash-loop-is-late.md)
+- [In `placement`, a rollout without a replacement waited for an idle cluster, and refused nothing](bugs/rollout-without-replacement-never-idle.md)
+- [After a restore as root, a directory that was moved back counted as current](bugs/root-restore-resets-counter.md)
+- [`keys rotate` reused the keys of a failed attempt of any age](bugs/rotation-reuses-abandoned-keys.md)
+- [A held-up rollout called a running server "down"](bugs/running-server-called-down.md)
+- [A second suspension was postponed by the first one's duration again](bugs/second-postponement.md)
+- [A restore dropped a cell of its backup, after the restore of an earlier one](bugs/second-restore-drops-cell.md)
+- [A restore dropped an origin of its backup, after the restore of an earlier one](bugs/second-restore-drops-origin.md)
+- [A second restore did not name the changes of an origin that was down during the first](bugs/second-restore-misses-origin.md)
+- [A second torn write of the index lost the whole cache](bugs/second-torn-index-loses-cache.md)
+- [After an upgrade had been undone with its backup, the next one stopped the venue and named the opposite changes](bugs/second-upgrade-shows-false-loss.md)
+- [Without a reboot, the upgrade after an undone one still stopped the venue](bugs/second-upgrade-stops-venue.md)
+- [A wrong or malformed secrets file put a private key into the log](bugs/secret-in-error-message.md)
+- [`check` reported `invalid_seek` for two seeks before an acceptance](bugs/seek-before-acceptance.md)
+- [`clip segment` made an old clip count as the newest](bugs/segment-raises-publication-index.md)
+- [`clip segment` undid another editor's low rendition](bugs/segment-reverts-low-rendition.md)
+- [The merge of single settings reverted confirmed ones, and broke the way back to 0.3.0](bugs/setting-merge-reverts-settings.md)
+- [A share was shown as 100.0% although requests had failed](bugs/share-rounded-to-all.md)
+- [On a shared multicast medium, frames left seconds after an opt-out](bugs/shared-medium-frames-after-opt-out.md)
+- [Configuration and sidecar files were published, and a transport stream was not](bugs/sidecar-files.md)
+- [An origin that reached no replica kept admission paused](bugs/silent-origin-holds-rollout.md)
+- [Suspended requests lost their capacity after 6 s, and took it from others on their return](bugs/silent-requests-lose-capacity.md)
+- [Admission attributed a silent phone's requests to the next phone in its slot](bugs/silent-requests-share-phone-slots.md)
+- [An error text without a line break replaced an AVI clip](bugs/single-line-replaces-unread-video.md)
+- [A restarted replica did not retake a lightly loaded cell](bugs/single-requests-cause-no-retake.md)
+- [Cache hits on slow disks took unreserved capacity, so other phones were late](bugs/slow-cache-hits-take-unbooked-capacity.md)
+- [A replica sheds originals for 10 s after a CPU shortage](bugs/slow-end-of-shedding.md)
+- [The planner granted a slow phone the same pieces again](bugs/slow-link-repeated-grants.md)
+- [An origin with slow links to the other servers kept the cap lease from a healthy one](bugs/slow-origin-keeps-lease.md)
+- [A request never completed on a slow or distant link to the origins](bugs/slow-origin-link.md)
+- [Two origins with slow links traded the cap lease](bugs/slow-origins-trade-lease.md)
+- [Slow reads counted as a stall, so coded delivery stopped and requests were late](bugs/slow-reads-stop-coded-delivery.md)
+- [A replica behind a link below 2 MB/s never caught up](bugs/slow-replica-link.md)
+- [At a round trip of 300 ms between all replicas, half of the requests were refused](bugs/slow-replica-links-refuse-requests.md)
+- [A replica's slow link blocked every takeover that phones asked for](bugs/slow-standby-blocks-takeover.md)
+- [A venue of under 20 cells tolerated the loss of no cell's radio or sharers](bugs/small-venue-outage-default.md)
+- [A new read got a replaced or taken-down version](bugs/stale-gateway-reads.md)
+- [`/clips/{id}` served another clip while the listing lagged](bugs/stale-listing-serves-other-clip.md)
+- [A discarded restore hid a lost takedown that one origin had missed](bugs/stale-record-hides-takedown.md)
+- [A restarted phone took its assignment and its catalog from a stale replica](bugs/stale-replica-rolls-back-phone.md)
+- [A new planner gave away the capacity of a stalled phone's request](bugs/stall-at-takeover.md)
+- [A cache hit was late after a tolerated stall](bugs/stalled-cache-hit.md)
+- [With one stalled disk, a change of the configuration refused all requests indefinitely](bugs/stalled-disk-pauses-admission.md)
+- [A stalled origin disk hung `clip publish`](bugs/stalled-origin-disk.md)
+- [A replica with a stalled disk kept its cells and refused their requests](bugs/stalled-replica-disk.md)
+- [Consecutive stalls of requesters made a saturated bus late](bugs/stalled-requester-waits-for-origin.md)
+- [Stalled storage blocked a phone, so frames followed an opt-out and decisions were late](bugs/stalled-storage-blocks-phone.md)
+- [A replica that was cut from the phones only takes over a cell without its sharers](bugs/standby-cut-from-phones.md)
+- [After its partition had ended, a replica took a cell whose sharers it could not reach](bugs/standby-without-phones.md)
+- [A replica that its machine starved of CPU kept its cells, and their requests were late](bugs/starved-replica-keeps-cells.md)
+- [`status` showed a healthy cluster that could not commit](bugs/status-healthy-without-commits.md)
+- [MPEG-TS files with one picture, or with VC-2 video, could not replace a video](bugs/still-transport-stream-refused.md)
+- [A fill that a match had stopped did not continue at `phase placement`](bugs/stopped-fill-not-resumed.md)
+- [One suspended phone makes a replica's move refuse all requests](bugs/suspended-phone-pauses-admission.md)
+- [Suspended apps block the move of a replica](bugs/suspended-phones-block-move.md)
+- [A brief suspension postponed a request by up to 80 s](bugs/suspended-request-postponed.md)
+- [Phones keep a taken-down clip while fans request other clips](bugs/takedown-not-purged-under-load.md)
+- [After a takedown or replacement, phones deleted a new clip while its requests were open](bugs/takedown-purges-requested-copies.md)
+- [A taken-down ID that ends with an extension names another clip](bugs/taken-down-id-with-extension.md)
+- [After a takeover, the requests of killed apps make an idle venue refuse for 30 s](bugs/takeover-books-dead-requests.md)
+- [A takeover ends the reservation for suspended requests](bugs/takeover-forgets-suspended-requests.md)
+- [A new planner fetched a new clip from the origin again](bugs/takeover-refetches-top-up.md)
+- [A takeover released the capacity of suspended phones that had once reconnected](bugs/takeover-releases-reconnected-phones.md)
+- [Phones that receive nothing could keep a new clip from the whole cell](bugs/test-piece-blocks-placement.md)
+- [An HTML page replaced an AVI clip](bugs/text-replaces-unread-video.md)
+- [Running phones ignored a changed `tolerated_stall_s`](bugs/tolerated-stall-not-followed.md)
+- [An MPEG-TS clip's duration lacked its longer audio and its long frames](bugs/transport-stream-duration.md)
+- [A seek in an MPEG-TS clip could hang or miss its position while the playlist was an estimate](bugs/transport-stream-estimated-playlist.md)
+- [The fan page skipped frames of joined MPEG-TS recordings whose timestamps step forward](bugs/transport-stream-forward-step.md)
+- [`xorcast.m3u8` returned video bytes, or an unplayable playlist](bugs/transport-stream-playlist.md)
+- [A seek in an MPEG-TS clip hung, or played from up to 22 s later](bugs/transport-stream-seek.md)
+- [A truncated AVI file replaced a complete one](bugs/truncated-avi-replaces.md)
+- [Truncated CMAF, MP3, AC-3 and AAC segments replaced a complete HLS video](bugs/truncated-cmaf-and-audio-segments.md)
+- [A truncated FLV, WMV, Ogg, MXF or MPEG program stream replaced a complete one](bugs/truncated-opaque-video-replaces.md)
+- [An invalid write was committed and exhausted the replicas' memory, and an accepted duration aborted phones](bugs/unbounded-write.md)
+- [An unknown ID with a dot changed another clip](bugs/unknown-id-changes-other-clip.md)
+- [A revocation or a retirement took an unreachable origin for a stopped one](bugs/unreachable-server-counts-as-stopped.md)
+- [After a failover between origins, the cap cannot be raised during a match](bugs/unreached-origin-blocks-cap-raise.md)
+- [A read error in a symbol log failed the request](bugs/unreadable-symbol-log-fails-request.md)
+- [A request that no planner could renew stayed open for ever](bugs/unrenewable-request-hangs.md)
+- [In `placement`, a change that needs an idle cluster refused no request, and timed out](bugs/unsafe-change-starves.md)
+- [A clip that an idle bus cannot stream was always refused](bugs/unstreamable-clip-always-refused.md)
+- [A crash lost the upload count](bugs/upload-count-lost.md)
+- [An upload replaced a clip that was taken down and published again meanwhile](bugs/upload-overrides-republication.md)
+- [A used origin reverted the edited settings of an empty cluster](bugs/used-origin-reverts-edits.md)
+- [Requests were late on a bus with a configured loss of 80%](bugs/very-lossy-bus.md)
+- [Plain viewing evicted the copies on which admission had counted](bugs/viewing-evicts-requested-copies.md)
+- [Apps that wake periodically block the move of a replica](bugs/waking-phones-block-move.md)
+- [A warm-up in a lightly loaded venue cost the origin 15.5 copies](bugs/warm-up-of-light-venue.md)
+- [The origin sent every piece of a spread clip that an unfinished cache lacked](bugs/warm-up-of-spread-clips.md)
+- [Watched clips exhausted the disk reserve, and later requests failed](bugs/watched-clips-exhaust-disk-reserve.md)
+- [Write errors and a crash renewed the upload budget](bugs/write-errors-renew-upload-budget.md)
+- [A new write hid the loss of a takedown or a revocation](bugs/write-masks-lost-writes.md)
+- [The response to a publication described a later state](bugs/write-response-from-later-state.md)
+- [`clip replace`, or a retried write, undid a confirmed takedown](bugs/write-undoes-takedown.md)
+- [Origin health is stale with one replica down and one wrong clock](bugs/wrong-clock-keeps-stale-origin-health.md)
+- [An unfinished copy of an MP4 file replaced the complete version](bugs/zero-filled-mp4-replaces.md)
+- [An unfinished copy of a ProRes or MJPEG file replaced the complete version](bugs/zero-filled-prores-replaces.md)
+- [An MP4, MPEG-TS or AVI file with a zeroed middle replaced the complete version](bugs/zeroed-middle-replaces.md)

@@ -250,7 +250,7 @@ Seed 4391 now serves 38.0% over 24 values of `--set seed` (36.1% before this cha
 A cell of 30 phones, which cannot hold the catalog, **serves about 8 points less** than with the earlier model (75.0% against 83.0%
 over 16 seeds; 240 phones gain 1.4). The plan test only just passes for that reason, and fails with 8 bursts. The cause is not traced.
 
-**A regression that a changed test workload hid,** and which has [since been fixed](bug-warm-up-of-light-venue.md): in the lightly loaded venue of the warm-up test, this model stores whole clips, and
+**A regression that a changed test workload hid,** and which has [since been fixed](bugs/warm-up-of-light-venue.md): in the lightly loaded venue of the warm-up test, this model stores whole clips, and
 completing the unfinished caches costs the origin 15.5 copies (1.5 before; the test's limit is 8). The test now has a busy forecast.
 The fix is to choose coded clips when both allocations serve everybody, which is untried, and then to restore the workload. The
 partial-fill test also lost its lower bounds on the first half's share for ranks from 100. `EXPOSURE_EXPONENT` was set to 1.2 after

@@ -35,7 +35,7 @@ installed and retired all keys during a live match. All 1,506 requests completed
 
 Each server samples every replica once a second. A sample bounds the offset by half its round trip, so load makes the
 test less sensitive and never wrong. The reference is the clock that agrees with most others; on a tie, one that was
-confirmed before, so that losing a replica does not hand the time to a wrong one. [The origins break a further tie](bug-clock-tie-stops-origins.md).
+confirmed before, so that losing a replica does not hand the time to a wrong one. [The origins break a further tie](bugs/clock-tie-stops-origins.md).
 
 A replica with a wrong clock is unready, and restarts when a majority's system clocks agree with its own. Following every
 step would let one bad step remove a healthy replica. An origin only interprets the replicas' timestamps, so it takes

@@ -107,15 +107,15 @@ These workloads have no crash, partition or outage, so they do not show what the
 | 90d7106 | 4000000 | 12,000 | 3, below |
 | 79d34a9 | 6000000 | 1,800, stopped for a change of admission | 0 |
 | 5dd814a | 7000000 | 12,000 | 0 |
-| bf3e9dd | 8000000 | 12,000 | 1: [`random-mixed` 8000977](bug-stalled-requester-waits-for-origin.md), which is late with 0.3.0 too |
+| bf3e9dd | 8000000 | 12,000 | 1: [`random-mixed` 8000977](bugs/stalled-requester-waits-for-origin.md), which is late with 0.3.0 too |
 | A draft of that fix | 9200000 | 600 | 1: `random-crowds` 9200091, caused by the draft, and stored |
 | Drafts of other fixes | 9100000 to 9600000 | 50 to 600 each | 0 |
 | 13a833d | 10000000 | 12,000 | 0 |
 | Drafts of later fixes | 11100000 to 11500000 | 4,100 in all | 0 |
-| e88b6fb | 12000000 | 12,000 | 1, outside the envelope: [`random-combinations` 12001213](bug-small-cell-sharer-loss.md), which is late with 0.3.0 too |
+| e88b6fb | 12000000 | 12,000 | 1, outside the envelope: [`random-combinations` 12001213](bugs/small-cell-sharer-loss.md), which is late with 0.3.0 too |
 | c35ab37 | 13000000 | 12,000 | 0 |
 | A draft of 1b925b6 | 14100000 | 600 | 0 |
-| 5b8466d | 14200000 | 7,300, stopped for changes of the placement | 1, at the edge of the envelope: [`random-combinations` 14200999](bug-stalls-with-tolerated-sharer-loss.md), which is late with 0.3.0 too |
+| 5b8466d | 14200000 | 7,300, stopped for changes of the placement | 1, at the edge of the envelope: [`random-combinations` 14200999](bugs/stalls-with-tolerated-sharer-loss.md), which is late with 0.3.0 too |
 | edcd23a | 15000000 | 12,000 | 0 |
 
 The first was `xorcast workload stress --preset P --seed 4000000 --count 2000` with 90d7106, in chunks of 100 seeds, for the six `random` presets other than
@@ -124,9 +124,9 @@ None broke another promise.
 
 | Preset and seed | Late requests | Envelope | 0.3.0 | Record |
 | --- | --- | --- | --- | --- |
-| `random-unplaced` 4000313 | 1, by 0.24 s | Inside | Passes; late with other scenario seeds | [bug-playback-fetch-delays-rescue.md](bug-playback-fetch-delays-rescue.md) |
-| `random-crowds` 4001503 | 1, by 2.9 s | Inside | Passes; late with another scenario seed | [bug-mover-waits-for-saturated-origin.md](bug-mover-waits-for-saturated-origin.md) |
-| `random-combinations` 4000302 | 3, by up to 12.3 s | Outside | Equally late | [bug-small-cell-sharer-loss.md](bug-small-cell-sharer-loss.md) |
+| `random-unplaced` 4000313 | 1, by 0.24 s | Inside | Passes; late with other scenario seeds | [bugs/playback-fetch-delays-rescue.md](bugs/playback-fetch-delays-rescue.md) |
+| `random-crowds` 4001503 | 1, by 2.9 s | Inside | Passes; late with another scenario seed | [bugs/mover-waits-for-saturated-origin.md](bugs/mover-waits-for-saturated-origin.md) |
+| `random-combinations` 4000302 | 3, by up to 12.3 s | Outside | Equally late | [bugs/small-cell-sharer-loss.md](bugs/small-cell-sharer-loss.md) |
 
 0.3.0 had 2 seeds of 20,160 late inside the envelope, so the sweep shows no improvement of that rate. It used other seeds; of these, it ran only the three above.
 

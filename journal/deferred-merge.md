@@ -1,8 +1,8 @@
 # What a merge of the configuration does during a match
 
-**Problem.** An origin can return in `live` with a revision that a restore has lost. Applying it all [made requests late](bug-live-merge-breaks-deadlines.md).
-Applying a safe subset once [stopped a moved radio](bug-live-merge-stops-moved-radio.md), [ignored an added origin](bug-live-merge-ignores-added-origin.md),
-[revived a replaced cap](bug-live-merge-revives-replaced-cap.md), and [left settings for a later restore to apply](bug-restore-applies-omitted-setting.md).
+**Problem.** An origin can return in `live` with a revision that a restore has lost. Applying it all [made requests late](bugs/live-merge-breaks-deadlines.md).
+Applying a safe subset once [stopped a moved radio](bugs/live-merge-stops-moved-radio.md), [ignored an added origin](bugs/live-merge-ignores-added-origin.md),
+[revived a replaced cap](bugs/live-merge-revives-replaced-cap.md), and [left settings for a later restore to apply](bugs/restore-applies-omitted-setting.md).
 
 **Invariants.**
 
@@ -14,7 +14,7 @@ Applying a safe subset once [stopped a moved radio](bug-live-merge-stops-moved-r
 The result keeps the rank of the backup's settings, so each origin stores and reports what is missing. Once the cluster is idle and all returned origins answer,
 the replicas run the ordinary merge, last settings first. No replicated state or Raft command is new.
 
-The two halves of invariant 2 conflict if [a radio can be running a revision that no returned origin has](bug-outdated-origin-stops-moved-radio.md). A higher rate then applies at once.
+The two halves of invariant 2 conflict if [a radio can be running a revision that no returned origin has](bugs/outdated-origin-stops-moved-radio.md). A higher rate then applies at once.
 
 After the confirmation, a replica adopts a revision from its survey of the origins only if that is safe. Any other goes through the commit that pauses admission.
 
@@ -22,7 +22,7 @@ After the confirmation, a replica adopts a revision from its survey of the origi
 | --- | --- |
 | No new revision until the match ends | The returning origin would send under its lost cap, and a retirement of keys would wait |
 | Taking higher rates at once | No single origin shows that its rate is the last one |
-| A revision for each setting | [Five regressions](bug-setting-merge-reverts-settings.md) |
+| A revision for each setting | [Five regressions](bugs/setting-merge-reverts-settings.md) |
 | Merging while a returned origin is down again | An outdated origin's addresses would stop servers that the other has moved |
 
 **Runs.** On real processes, 12 phones overloaded a restored cluster with one outdated origin. Another origin returned in `live` with a tenth of the cap and the changes below.

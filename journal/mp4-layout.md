@@ -80,7 +80,7 @@ and did with 5.2 s. The first test missed that.
 
 A box or sample that ends beyond the file is an error, as is a missing table. Bytes after a complete unfragmented movie are
 accepted, because cameras append them. Two kinds of damage pass: wrong bytes inside the media data, and a new clip that ends
-exactly between two fragments and [marks no end](bug-mp4-cut-between-fragments.md).
+exactly between two fragments and [marks no end](bugs/mp4-cut-between-fragments.md).
 
 ## Types and replacement
 

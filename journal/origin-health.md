@@ -25,14 +25,14 @@ follows its upload.
 | The leader was paused or isolated, or has just started | Silence counts only after 2.5 s of running with a majority. The first guess was 1.5 s, but a report on a dead connection takes 2 s to time out |
 | Only recovery pieces are damaged | The file is verified again, and the report clears |
 
-An origin without the lease and without a majority cannot send, so it does not report. [Replicas that are not ready count](bug-wrong-clock-keeps-stale-origin-health.md), because they vote.
+An origin without the lease and without a majority cannot send, so it does not report. [Replicas that are not ready count](bugs/wrong-clock-keeps-stale-origin-health.md), because they vote.
 
 ## Finding damage
 
 Checksums at each read find damage only after a request has been accepted. The origin therefore compares each file's inode, size and
 change time with those of its last verification twice a second, and reads every file once at its start. `/readyz` waits for that
 pass. Reports do not: after a restart of the only origin, admission would stay closed for as long as reading the catalog takes.
-Only files that have changed since their last verification are reported as missing until then ([why](bug-origin-undetected-damage.md)).
+Only files that have changed since their last verification are reported as missing until then ([why](bugs/origin-undetected-damage.md)).
 
 ## Measurements
 

@@ -47,8 +47,8 @@ The evidence misses a rollback below the file system without a reboot, such as a
 evidence still asks, and uses the answers that it gets for 2 s. Data can be lost only if such a rollback coincides with
 the absence of every other replica that has the data.
 
-Since 0.4.0 the counter is in `/dev/shm` after all, which detects that rollback: [bug-old-directory-votes.md](bug-old-directory-votes.md).
-[bug-histories-mix.md](bug-histories-mix.md) describes how a restore differs from an old disk.
+Since 0.4.0 the counter is in `/dev/shm` after all, which detects that rollback: [bugs/old-directory-votes.md](bugs/old-directory-votes.md).
+[bugs/histories-mix.md](bugs/histories-mix.md) describes how a restore differs from an old disk.
 
 ## Cost
 

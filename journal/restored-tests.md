@@ -4,12 +4,12 @@ A model's audit of 0.3.0 listed tests that had become weaker. These are the outc
 
 | Test | Weakened by | Outcome |
 | --- | --- | --- |
-| The four tests with `build_unfinished_workload` in radio_placement.rs | f69ae85 | Restored. One failed, and [the product is fixed](bug-warm-up-of-light-venue.md) |
-| The seek and layout tests in video_playback | f69ae85 | Restored `forecast_burst_s` of 1. The value of 90 had exposed [a bug](bug-forecast-exceeds-phones.md), which is fixed |
+| The four tests with `build_unfinished_workload` in radio_placement.rs | f69ae85 | Restored. One failed, and [the product is fixed](bugs/warm-up-of-light-venue.md) |
+| The seek and layout tests in video_playback | f69ae85 | Restored `forecast_burst_s` of 1. The value of 90 had exposed [a bug](bugs/forecast-exceeds-phones.md), which is fixed |
 | `partly_filled_phones_store_the_clips_with_the_largest_fractions_first` | f69ae85 | Partly restored. The old test fails, with 0.015 against 0.04: more clips are coded, so the first half of the entries has little room for the tail. The old bounds now apply 50 entries after the coded clips, where that half used to end. In the first half itself, each clip only has to appear |
-| `stored_stress_failures_pass` | c4a5886 | Restored the floor of 0.4 for 29 of 35 workloads. The other six keep 0.25, and are [expected to fail](bug-overloaded-workload-shares.md) 0.4 |
-| `slow_or_stalled_radio_does_not_release_the_outage_reserve` | 871f159 | Keeps 0.2, and is [expected to fail](bug-overloaded-workload-shares.md) 0.25 |
-| `assert_stored_workloads`, `unplaced_clips_that_saturate_the_origin_make_no_request_late`, admission_limits.rs | 3f0f300 | Restored: each runs with the default stall reserve, and also without one. With the reserve, seed 4391 has a floor of 0.25, and is [expected to fail](bug-overloaded-workload-shares.md) 0.37 |
+| `stored_stress_failures_pass` | c4a5886 | Restored the floor of 0.4 for 29 of 35 workloads. The other six keep 0.25, and are [expected to fail](bugs/overloaded-workload-shares.md) 0.4 |
+| `slow_or_stalled_radio_does_not_release_the_outage_reserve` | 871f159 | Keeps 0.2, and is [expected to fail](bugs/overloaded-workload-shares.md) 0.25 |
+| `assert_stored_workloads`, `unplaced_clips_that_saturate_the_origin_make_no_request_late`, admission_limits.rs | 3f0f300 | Restored: each runs with the default stall reserve, and also without one. With the reserve, seed 4391 has a floor of 0.25, and is [expected to fail](bugs/overloaded-workload-shares.md) 0.37 |
 | The fixture of the phone's delivery tests | 3f0f300 | Restored: it has the default stall reserve |
 | The simulator's floors, startup time during an outage, and coded share | fe5c280, 3f0f300 | Restored: they hold for the workload's own seed, and for the mean. The additional runs of `assert_stored_workloads` without the reserve keep the mean alone; there `crowd-on-lossy-bus` serves 29.8% with its own seed, against 30% |
 | `growing_need_after_a_sharer_loss_obliges…` | 3f0f300 | Replaced in schedule.rs. The obligation by origin rate is gone; the new test asserts that its successor, the pace step, obliges the bus to the exposed request alone |
@@ -18,9 +18,9 @@ A model's audit of 0.3.0 listed tests that had become weaker. These are the outc
 | The three tests in under_load.rs | 183a576 | Restored: players pause only after a failure |
 | `own_fetch_presents_the_acceptance_with_its_new_signature` | 4f71d3e | Restored. The renewal test checks the fetch's authorization too |
 | `queue_pauses_orders_until_it_drains` | df9f5da | Restored 750 to 800 ms |
-| `cpu_shortage_reduces_the_search…` | 14c9302, b59f07d | Restored the effort at four times the delay, and its recovery in 60 rounds. The new test of that recovery found a rounding residue that prolonged refusals, which is fixed. "No shedding at four times the delay" is not restored: such rounds leave the bus idle, and shedding only after that made requests late. The test asserts that no request is refused outright. The end of shedding in 120 rounds is [restored](bug-slow-end-of-shedding.md) |
+| `cpu_shortage_reduces_the_search…` | 14c9302, b59f07d | Restored the effort at four times the delay, and its recovery in 60 rounds. The new test of that recovery found a rounding residue that prolonged refusals, which is fixed. "No shedding at four times the delay" is not restored: such rounds leave the bus idle, and shedding only after that made requests late. The test asserts that no request is refused outright. The end of shedding in 120 rounds is [restored](bugs/slow-end-of-shedding.md) |
 | `calibration_returns_a_rate_for_the_smallest_and_the_largest_symbols` | 6258a9f | Restored in xorcast-phone, with the real CPU clock |
-| `share_is_rounded_to_neither_none_nor_all` | 717547b | Restored, with [its fix](bug-share-rounded-to-all.md) |
+| `share_is_rounded_to_neither_none_nor_all` | 717547b | Restored, with [its fix](bugs/share-rounded-to-all.md) |
 | `added_index_starts…changes_no_frame` | 2de669d, af89f19 | Restored: decoded frames, both seeks, and ismv with fragments of 4 s |
 | `ffmpeg_starts_matroska_and_transport_streams…` | 3065dc3 | Not restored: ffmpeg itself reads 26% of the stream, so a fifth is impossible. The first segment must hold that, and at most a quarter more |
 | The two 404 cases of an HLS directory | 78e2a6f | Restored |
@@ -51,7 +51,7 @@ Another independent model reviewer checked these.
 
 | Commit | Outcome |
 | --- | --- |
-| 4cb5342 | Rejected and undone with [its fix](bug-unverified-cache-counts-as-intact.md): it inverted an assertion |
+| 4cb5342 | Rejected and undone with [its fix](bugs/unverified-cache-counts-as-intact.md): it inverted an assertion |
 | 38efdd2 | Three rollback tests use disk images, because copied directories are now detected. A new test keeps their former fault |
 | ba11ba2 | The lease's scripted fetches equalled those of a phone that cannot reach the holder. A simulator test and a phone test replace them |
 | 72acbd1, 38153ec, a736095 | A fixture had an impossible time, an inconsistent deadline, or a record above the cap. No assertion changed |
@@ -70,7 +70,7 @@ A fourth read those up to 13a833d.
 
 | Commit | Outcome |
 | --- | --- |
-| 5c847ef | The test of a [reopened case](bug-change-after-restore-drops-lost-settings.md) became an expected failure, so its later checks, of a lost move, do not run |
+| 5c847ef | The test of a [reopened case](bugs/change-after-restore-drops-lost-settings.md) became an expected failure, so its later checks, of a lost move, do not run |
 | e675788 | Three tests of the removed per-setting merge were rewritten inside the product commit. The check that a lost replica move is ignored was dropped, and is restored |
 | 65c2a0e | A revert removed its fix's three tests, and restored the expected failure |
 | ad582d2, 0399c28 | A byte comparison expects a new comment, and a fixture can inject faults. As strict as before |
@@ -106,8 +106,8 @@ A seventh read those up to a074a5b, and found no weaker limit, timing, workload 
 
 | Test | State |
 | --- | --- |
-| `playback_continues_after_a_seek_before_the_download_ends` | The refusal is [fixed](bug-forecast-exceeds-phones.md). Its `lead_ms > 0` held in every run, once by only 126 ms |
-| `every_replica_counts_a_phone_that_connects_to_only_two` | It showed [a bug](bug-acknowledgement-for-previous-run.md), which is fixed |
+| `playback_continues_after_a_seek_before_the_download_ends` | The refusal is [fixed](bugs/forecast-exceeds-phones.md). Its `lead_ms > 0` held in every run, once by only 126 ms |
+| `every_replica_counts_a_phone_that_connects_to_only_two` | It showed [a bug](bugs/acknowledgement-for-previous-run.md), which is fixed |
 | `origin_to_which_only_a_fill_has_failed_over_does_not_move` | It hung in 4 of 13 runs, when the fill began before the origin knew the phase. It now waits for that (783120b) |
 | `low_rendition_keeps_its_segments_if_its_stored_copy_is_purged_during_the_upload` | It failed in 9 of 50 runs with stalled syncs, when the replaced rendition was still allocated. It now waits for the allocation (2f48b16) |
 | Every test of `operations` with a background download | The teardown failed once, when a job ended before its signal. It now ignores that (535e7d7) |

@@ -108,13 +108,13 @@ or stored yet. Every earlier failure is a stored workload, which the tests run w
 
 ### Sweeps for 0.4.0
 
-Both seeds above are traced and stored (bug-movers-of-a-crowd.md, bug-stall-at-takeover.md). Each sweep has equal parts of the six presets.
+Both seeds above are traced and stored (bugs/movers-of-a-crowd.md, bugs/stall-at-takeover.md). Each sweep has equal parts of the six presets.
 
 | Seeds from | Code | Seeds | Late |
 | --- | --- | --- | --- |
-| 3000000 | The changes of 0be2b76, which had a margin for small cells | 3,833 | 1: `random-pauses` 3000246 (bug-former-planner-postpones.md) |
-| 3001000 | 50809e4, with that margin removed, before the attempts of bug-overflow-starves-uncached-clip.md | 1,128 | 0 |
+| 3000000 | The changes of 0be2b76, which had a margin for small cells | 3,833 | 1: `random-pauses` 3000246 (bugs/former-planner-postpones.md) |
+| 3001000 | 50809e4, with that margin removed, before the attempts of bugs/overflow-starves-uncached-clip.md | 1,128 | 0 |
 | `relays-at-takeover-700141`, `--set seed` 1 to 100 | 12fed56, before these fixes | 100 | 0 |
-| The 56 stored workloads, 8 further seeds each | A draft of 0be2b76 | about 440 | 2 (bug-lying-sole-holder.md, bug-second-postponement.md) |
+| The 56 stored workloads, 8 further seeds each | A draft of 0be2b76 | about 440 | 2 (bugs/lying-sole-holder.md, bugs/second-postponement.md) |
 
 At the earlier rate of 1 in 10,000, sweeps of this size would find nothing, so they show no improvement. [cost-of-fixes.md](cost-of-fixes.md#stress-sweep) has a sweep of 12,000 seeds with 90d7106.

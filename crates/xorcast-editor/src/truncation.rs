@@ -197,7 +197,7 @@ mod tests {
         assert!(has_different_stripe(io::Cursor::new(&clip[..12_800]), &manifest).unwrap());
     }
 
-    /// journal/bug-lost-clip-not-replaceable.md
+    /// journal/bugs/lost-clip-not-replaceable.md
     #[test]
     #[should_panic(expected = "known bug: a file shorter than one stripe cannot be compared")]
     fn manifest_distinguishes_a_prefix_from_a_short_unrelated_file() {

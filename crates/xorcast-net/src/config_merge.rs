@@ -251,7 +251,7 @@ mod tests {
         }
     }
 
-    /// See journal/bug-live-merge-ignores-added-origin.md.
+    /// See journal/bugs/live-merge-ignores-added-origin.md.
     #[test]
     fn safe_changes_include_the_addition_of_the_returning_origin() {
         let base = generate_config(3, 1);
@@ -260,7 +260,7 @@ mod tests {
         assert_eq!(safe.origins, lost.origins, "known bug: a safe merge omits the returning origin");
     }
 
-    /// See journal/bug-live-merge-revives-replaced-cap.md.
+    /// See journal/bugs/live-merge-revives-replaced-cap.md.
     #[test]
     fn safe_changes_omit_a_cap_that_an_omitted_revision_has_replaced() {
         let base = generate_config(3, 2);

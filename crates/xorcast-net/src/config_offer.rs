@@ -83,7 +83,7 @@ mod tests {
         assert_eq!(reloaded.apply_offer(&lost.format_offer(None)).unwrap(), lost);
     }
 
-    /// journal/bug-restore-shrinks-phone-quota.md
+    /// journal/bugs/restore-shrinks-phone-quota.md
     #[test]
     fn only_later_settings_lower_the_quota_of_a_phone() {
         let (restored, mut lost) = generate_revisions();

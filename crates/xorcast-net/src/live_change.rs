@@ -340,7 +340,7 @@ mod tests {
         assert_eq!(condition, ChangeCondition::None, "an earlier failover blocks a higher cap");
     }
 
-    /// journal/bug-move-trusts-untried-origin.md
+    /// journal/bugs/move-trusts-untried-origin.md
     #[test]
     #[should_panic(expected = "the move relies on origin 0")]
     fn origin_that_no_phone_has_tried_since_its_start_is_no_replacement() {

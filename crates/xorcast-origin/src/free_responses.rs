@@ -76,7 +76,7 @@ mod tests {
         assert!((20..25).contains(&(interval_count / 50)), "the pause has {interval_count} intervals");
     }
 
-    /// journal/bug-fills-delay-accepted-requests.md
+    /// journal/bugs/fills-delay-accepted-requests.md
     #[test]
     #[should_panic(expected = "known bug: fills do not yield to a sustained load of fetches")]
     fn fills_yield_while_fetches_use_the_whole_cap() {

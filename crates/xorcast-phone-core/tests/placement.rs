@@ -274,7 +274,7 @@ fn record_never_exceeds_the_cache_under_loss_reordering_and_restarts() {
     }
 }
 
-/// journal/bug-takedown-not-purged-under-load.md
+/// journal/bugs/takedown-not-purged-under-load.md
 #[test]
 fn retirement_notice_evicts_after_its_report_at_any_step_of_a_fill_unless_an_assignment_supersedes_it() {
     for (step_count, revision) in (1..12).flat_map(|step_count| [(step_count, 0), (step_count, 1)]) {
@@ -481,7 +481,7 @@ fn finished_fill_ignores_the_rounding_of_a_top_up() {
     assert_eq!(model.downloaded_count, 800);
 }
 
-/// journal/bug-unplaced-clip-at-kickoff.md
+/// journal/bugs/unplaced-clip-at-kickoff.md
 #[test]
 fn finished_fill_stores_an_earlier_clip_that_it_lacks_and_ignores_the_rounding_of_others() {
     for stored in [&[(1, 6000)][..], &[(1, 6000), (2, 10)]] {
@@ -494,7 +494,7 @@ fn finished_fill_stores_an_earlier_clip_that_it_lacks_and_ignores_the_rounding_o
     }
 }
 
-/// journal/bug-unplaced-clip-at-kickoff.md
+/// journal/bugs/unplaced-clip-at-kickoff.md
 #[test]
 #[should_panic(expected = "known bug: an entry of one piece counts as rounding")]
 fn finished_fill_stores_an_earlier_clip_with_one_piece_per_phone() {
@@ -591,7 +591,7 @@ fn phone_that_has_lost_its_cache_downloads_only_with_a_grant_for_its_corrected_r
     assert_eq!(model.stored, model.assigned);
 }
 
-/// journal/bug-brief-radio-outage-uses-origin.md
+/// journal/bugs/brief-radio-outage-uses-origin.md
 #[test]
 fn brief_radio_outage_starts_no_download() {
     let mut model = Model::new(&[(3, 20)], 1.0);
@@ -642,7 +642,7 @@ impl Model {
     }
 }
 
-/// journal/bug-idle-cell-keeps-unreachable-planner.md
+/// journal/bugs/idle-cell-keeps-unreachable-planner.md
 #[test]
 fn phone_fills_from_the_origin_only_after_5_s_without_its_planner() {
     for (disconnected_s, is_download_expected) in [(4, false), (5, true)] {

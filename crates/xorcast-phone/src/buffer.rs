@@ -422,7 +422,7 @@ mod tests {
         }
     }
 
-    /// journal/bug-replay-serves-damaged-clip.md
+    /// journal/bugs/replay-serves-damaged-clip.md
     #[tokio::test]
     async fn damaged_page_fails_each_read_until_its_bytes_are_written_again() {
         let (directory, limit) = (tempfile::tempdir().unwrap(), WaitLimit::new(Handle::current()));

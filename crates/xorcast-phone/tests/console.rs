@@ -74,7 +74,7 @@ async fn opt_out_takes_effect_while_the_parent_reads_no_events() {
     }
 }
 
-/// journal/bug-console-drops-errors.md
+/// journal/bugs/console-drops-errors.md
 #[tokio::test]
 async fn each_invalid_command_yields_an_error_while_the_parent_reads() {
     let ((_directory, phone), command_count) = (start_offline_phone().await, 200_000);

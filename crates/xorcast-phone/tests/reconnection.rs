@@ -93,7 +93,7 @@ async fn idle_phone_tests_one_connection_periodically_and_all_after_it_has_repla
     timeout(STATUS_TIMEOUT, receive_status(&mut reader)).await.expect("the reconnection has caused no status");
 }
 
-/// journal/bug-outage-before-match-delays-catalog.md
+/// journal/bugs/outage-before-match-delays-catalog.md
 #[tokio::test]
 async fn idle_phone_with_a_radio_link_tests_its_connection_before_the_match() {
     const STATUS_TIMEOUT: Duration = Duration::from_secs(25);
@@ -117,7 +117,7 @@ async fn idle_phone_with_a_radio_link_tests_its_connection_before_the_match() {
     }
 }
 
-/// journal/bug-offline-phones-take-origin.md
+/// journal/bugs/offline-phones-take-origin.md
 #[tokio::test]
 async fn first_response_of_an_origin_ends_the_backoff() {
     let directory = tempfile::tempdir().unwrap();
@@ -156,7 +156,7 @@ async fn first_response_of_an_origin_ends_the_backoff() {
     check_attempts(&listener, answer_fetch).await;
 }
 
-/// journal/bug-idle-phone-without-radio-misses-catalog.md
+/// journal/bugs/idle-phone-without-radio-misses-catalog.md
 #[tokio::test]
 #[should_panic(expected = "known bug: the idle phone has sent no status")]
 async fn idle_phone_without_a_radio_link_tests_its_connection_before_the_match() {
@@ -174,7 +174,7 @@ async fn idle_phone_without_a_radio_link_tests_its_connection_before_the_match()
     }
 }
 
-/// journal/bug-idle-phone-without-radio-misses-catalog.md
+/// journal/bugs/idle-phone-without-radio-misses-catalog.md
 #[tokio::test]
 async fn phone_without_a_radio_link_tests_its_connection_while_the_app_uses_the_catalog() {
     let check_probes = async |is_subscribed: bool| {

@@ -1,4 +1,4 @@
-//! journal/bug-takedown-not-purged-under-load.md
+//! journal/bugs/takedown-not-purged-under-load.md
 
 use std::time::Duration;
 

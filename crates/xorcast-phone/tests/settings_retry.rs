@@ -8,7 +8,7 @@ use xorcast_net::{ClusterSetup, Scope, Topology};
 use xorcast_phone::{CellId, Phone, PhoneOptions};
 use xorcast_proto::{PhoneId, VenueParameters};
 
-/// journal/bug-failed-opt-out-write-not-retried.md
+/// journal/bugs/failed-opt-out-write-not-retried.md
 #[tokio::test]
 async fn opt_out_whose_write_has_failed_is_written_again() {
     let venue = VenueParameters::reference(50);

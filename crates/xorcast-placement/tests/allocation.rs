@@ -236,7 +236,7 @@ fn top_up_places_a_highlight_with_few_distinct_pieces_at_the_cost_of_few_clips()
     }
 }
 
-/// journal/bug-light-traffic-blocks-top-up.md
+/// journal/bugs/light-traffic-blocks-top-up.md
 #[test]
 fn top_up_takes_its_storage_from_clips_without_open_requests() {
     for scheme in Scheme::ALL {
@@ -274,7 +274,7 @@ fn top_up_takes_its_storage_from_clips_without_open_requests() {
     }
 }
 
-/// journal/bug-light-traffic-blocks-top-up.md
+/// journal/bugs/light-traffic-blocks-top-up.md
 #[test]
 #[should_panic(expected = "known bug: requests for all whole clips block a top-up")]
 fn top_up_shrinks_no_requested_clip_if_all_whole_clips_have_requests() {
@@ -287,7 +287,7 @@ fn top_up_shrinks_no_requested_clip_if_all_whole_clips_have_requests() {
     assert!((1..=20).all(is_kept), "known bug: requests for all whole clips block a top-up");
 }
 
-/// journal/bug-top-up-evicts-earlier-top-up.md
+/// journal/bugs/top-up-evicts-earlier-top-up.md
 #[test]
 #[should_panic(expected = "known bug: a top-up evicts an earlier top-up")]
 fn later_top_ups_keep_an_unpopular_clip_of_the_same_match_rebuildable() {
@@ -323,7 +323,7 @@ fn list_allocated_shares(requested: &BTreeSet<ContentId>) -> Vec<f64> {
     }))
 }
 
-/// journal/bug-top-ups-overcommit-quota.md
+/// journal/bugs/top-ups-overcommit-quota.md
 #[test]
 #[should_panic(expected = "known bug: top-ups allocate more than the quota")]
 fn top_ups_stay_within_the_quota() {
@@ -331,7 +331,7 @@ fn top_ups_stay_within_the_quota() {
     assert!(shares.iter().all(|&share| share <= 1.0), "known bug: top-ups allocate more than the quota: {shares:?}");
 }
 
-/// journal/bug-top-ups-overcommit-quota.md
+/// journal/bugs/top-ups-overcommit-quota.md
 #[test]
 fn excess_of_top_ups_does_not_accumulate_with_or_without_open_requests() {
     let expected = list_allocated_shares(&BTreeSet::new());
@@ -401,7 +401,7 @@ fn get_evicted_share(old: &Allocation, new: &Allocation, quota_bytes: u64) -> f6
     f64::from(evicted_count) / f64::from(stored_count)
 }
 
-/// journal/bug-raised-typical-quota-evicts-pieces.md
+/// journal/bugs/raised-typical-quota-evicts-pieces.md
 #[test]
 fn correcting_the_typical_quota_keeps_caches_full_within_the_download_limit() {
     for scheme in [Scheme::Coded, Scheme::Multicast, Scheme::Origin] {
@@ -423,7 +423,7 @@ fn correcting_the_typical_quota_keeps_caches_full_within_the_download_limit() {
     }
 }
 
-/// journal/bug-undone-quota-change-keeps-placement.md
+/// journal/bugs/undone-quota-change-keeps-placement.md
 #[test]
 #[should_panic(expected = "known bug: the mistaken quota's placement remains")]
 fn undoing_a_change_of_the_typical_quota_restores_the_stored_clips() {
@@ -437,7 +437,7 @@ fn undoing_a_change_of_the_typical_quota_restores_the_stored_clips() {
     );
 }
 
-/// journal/bug-takedown-evicts-other-clips.md
+/// journal/bugs/takedown-evicts-other-clips.md
 #[test]
 fn takedown_evicts_no_other_clip_from_a_phone_with_twice_the_catalog_as_quota() {
     let (parameters, clips, before) = build_reference(Scheme::Coded);
@@ -446,7 +446,7 @@ fn takedown_evicts_no_other_clip_from_a_phone_with_twice_the_catalog_as_quota() 
     assert_eq!(get_evicted_share(&before, &after, 2 * catalog_bytes), 0.0);
 }
 
-/// journal/bug-takedown-evicts-other-clips.md
+/// journal/bugs/takedown-evicts-other-clips.md
 #[test]
 #[should_panic(expected = "known bug: a takedown evicts other clips")]
 fn takedown_of_whole_clips_evicts_no_other_clip_from_a_phone_with_a_large_quota() {

@@ -47,7 +47,7 @@ fn relays_get_grants_again_after_an_outage_of_the_origin() {
     assert_eq!(late_counts, [0; 16]);
 }
 
-/// Open bug: journal/bug-relay-without-origin.md.
+/// Open bug: journal/bugs/relay-without-origin.md.
 #[test]
 #[should_panic(expected = "known bug: many relays without an origin make requests late")]
 fn many_relays_without_an_origin_make_no_request_late() {
@@ -55,7 +55,7 @@ fn many_relays_without_an_origin_make_no_request_late() {
     assert_eq!(late_counts, [0; 16], "known bug: many relays without an origin make requests late");
 }
 
-/// Open bug: journal/bug-relay-with-slow-radio.md.
+/// Open bug: journal/bugs/relay-with-slow-radio.md.
 #[test]
 #[should_panic(expected = "known bug: relays with slow transmitters make requests late")]
 fn relays_with_slow_transmitters_make_no_request_late() {

@@ -86,7 +86,7 @@ fn request_completes_at_the_rate_of_a_slow_link() {
     }
 }
 
-/// journal/bug-slow-downlink-gets-duplicates.md
+/// journal/bugs/slow-downlink-gets-duplicates.md
 #[test]
 #[should_panic(expected = "known bug: rescue grants repeat preemptible grants")]
 fn slow_link_is_granted_about_one_copy_of_a_segmented_clip() {
@@ -133,7 +133,7 @@ fn admission_counts_only_the_whole_pieces_that_the_cap_carries_in_a_second() {
     }
 }
 
-/// journal/bug-overdue-request-blocks-admission.md
+/// journal/bugs/overdue-request-blocks-admission.md
 #[test]
 #[should_panic(expected = "known bug: overdue requests block admission")]
 fn overdue_requests_without_a_link_leave_the_origin_to_new_ones() {

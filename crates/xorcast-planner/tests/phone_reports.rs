@@ -82,7 +82,7 @@ fn silent_requests_keep_their_capacity_for_a_brief_suspension() {
     assert!(count_accepted(&mut cell, 40..60) > capacity / 2);
 }
 
-/// journal/bug-evicted-copy-supplies-less.md
+/// journal/bugs/evicted-copy-supplies-less.md
 #[test]
 fn admission_books_the_loss_of_evicted_copies_although_they_have_recovery_pieces() {
     for is_evicted in [false, true] {

@@ -102,7 +102,7 @@ fn unheard_only_relay_makes_no_request_late() {
     }
 }
 
-/// Open bug: journal/bug-unheard-sender-keeps-orders.md.
+/// Open bug: journal/bugs/unheard-sender-keeps-orders.md.
 #[test]
 #[should_panic(expected = "known bug: an unheard relay keeps its grants")]
 fn unheard_one_of_two_relays_makes_no_request_late() {

@@ -77,7 +77,7 @@ fn small_cell_with_more_opt_outs_than_tolerated_makes_no_request_late() {
     assert!(!has_failed, "known bug: a small cell has late requests after opt-outs beyond tolerated_sharer_loss");
 }
 
-/// journal/bug-stalls-with-tolerated-sharer-loss.md
+/// journal/bugs/stalls-with-tolerated-sharer-loss.md
 #[test]
 #[should_panic(expected = "known bug: stalls with a sharer loss at its limit")]
 fn stalls_with_a_sharer_loss_at_its_limit_make_no_request_late() {

@@ -168,7 +168,7 @@ fn unfinished_caches_cost_few_copies_of_spread_clips_that_cannot_be_coded() {
     }
 }
 
-/// The cell stores 2.4 copies of each clip. See journal/bug-warm-up-of-tail-clips.md.
+/// The cell stores 2.4 copies of each clip. See journal/bugs/warm-up-of-tail-clips.md.
 #[test]
 #[should_panic(expected = "known bug: the origin sends the missing pieces of tail clips")]
 fn unfinished_caches_cost_few_copies_of_tail_clips() {

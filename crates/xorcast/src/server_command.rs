@@ -217,7 +217,7 @@ mod tests {
         origin.find_clock_step(&Survey(samples.into_iter().chain([Err(SampleError::Unreachable)]).collect()))
     }
 
-    /// See journal/bug-clock-tie-stops-origins.md.
+    /// See journal/bugs/clock-tie-stops-origins.md.
     #[test]
     fn origin_keeps_a_clock_that_agrees_with_one_of_two_replicas() {
         for offset_s in [TWENTY_YEARS_S, 3600.0, -3600.0] {

@@ -113,7 +113,7 @@ fn count_rebuildable_clips_with_turnover(replaced_count: usize) -> usize {
     (1..=8).map(run_match).min().unwrap()
 }
 
-/// journal/bug-crowd-turnover-unbalances-placement.md
+/// journal/bugs/crowd-turnover-unbalances-placement.md
 #[test]
 #[should_panic(expected = "known bug: turnover unbalances the placement")]
 fn full_cell_keeps_its_redundancy_when_new_phones_replace_absent_ones() {

@@ -33,7 +33,7 @@ fn delayed_report_does_not_count_in_the_next_match() {
     assert_eq!(cluster.state.list_cell_totals(1)[0].late_count, 1);
 }
 
-/// See journal/bug-retransmitted-report-in-next-match.md.
+/// See journal/bugs/retransmitted-report-in-next-match.md.
 #[test]
 fn report_that_the_network_delays_does_not_count_in_the_next_match() {
     let mut cluster = Cluster::start();

@@ -1,4 +1,4 @@
-//! Admission while phones are about to evict pieces (journal/bug-eviction-after-admission.md).
+//! Admission while phones are about to evict pieces (journal/bugs/eviction-after-admission.md).
 
 use xorcast_control::{Command, Phase, Response};
 use xorcast_planner::PlacementView;

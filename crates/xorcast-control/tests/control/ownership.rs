@@ -454,7 +454,7 @@ fn congestion_protects_a_planner_that_no_phone_answers_for_1500_ms() {
     }
 }
 
-/// See journal/bug-replica-without-commits-keeps-cells.md.
+/// See journal/bugs/replica-without-commits-keeps-cells.md.
 #[test]
 fn cell_recovers_from_a_planner_that_sends_heartbeats_but_cannot_commit() {
     let [expected_count, accepted_count] = [false, true].map(|drops_proposals| {
@@ -538,7 +538,7 @@ fn restart_only_reachable_planner(reached_count: usize) -> Cluster {
     cluster
 }
 
-/// See journal/bug-restarted-planner-never-retakes-cell.md.
+/// See journal/bugs/restarted-planner-never-retakes-cell.md.
 #[test]
 fn request_to_a_restarted_planner_takes_the_cell_from_a_planner_without_phones() {
     let mut cluster = restart_only_reachable_planner(0);
@@ -565,7 +565,7 @@ fn requests_to_a_restarted_planner_replace_only_a_planner_that_lacks_phones() {
     }
 }
 
-/// See journal/bug-single-requests-cause-no-retake.md.
+/// See journal/bugs/single-requests-cause-no-retake.md.
 #[test]
 fn single_requests_to_a_restarted_planner_replace_a_planner_that_lacks_phones() {
     let mut cluster = restart_only_reachable_planner(2);
@@ -607,7 +607,7 @@ fn requests_of_one_lying_phone_cause_few_takeovers() {
     assert!(cluster.count_takeovers(0) <= 9, "{} takeovers", cluster.count_takeovers(0));
 }
 
-/// See journal/bug-idle-cell-keeps-unreachable-planner.md.
+/// See journal/bugs/idle-cell-keeps-unreachable-planner.md.
 #[test]
 fn former_planner_answers_a_demand_with_use_origin_after_the_announcement_of_its_successor() {
     let mut cluster = restart_only_reachable_planner(5);
@@ -630,7 +630,7 @@ fn take_over_for_one_phone() -> Cluster {
     cluster
 }
 
-/// See journal/bug-move-back-strands-phones.md.
+/// See journal/bugs/move-back-strands-phones.md.
 #[test]
 fn cell_moves_back_only_when_its_reporter_reaches_the_preferred_replica() {
     let mut cluster = take_over_for_one_phone();
@@ -643,7 +643,7 @@ fn cell_moves_back_only_when_its_reporter_reaches_the_preferred_replica() {
     assert_eq!(cluster.list_planners(0), [0]);
 }
 
-/// See journal/bug-churn-keeps-cell-on-standby.md.
+/// See journal/bugs/churn-keeps-cell-on-standby.md.
 #[test]
 fn cell_moves_back_although_its_standby_always_counts_a_departed_phone() {
     let mut cluster = take_over_for_one_phone();
@@ -669,7 +669,7 @@ fn request_and_report(cluster: &mut Cluster) -> Vec<usize> {
     cluster.list_planners(0)
 }
 
-/// See journal/bug-churn-keeps-cell-on-standby.md.
+/// See journal/bugs/churn-keeps-cell-on-standby.md.
 #[test]
 fn reporter_reverts_a_late_move_back_with_one_request() {
     for (delay_ms, is_session_closed) in [(0, false), (5000, false), (0, true), (5000, true)] {
@@ -692,7 +692,7 @@ fn reporter_reverts_a_late_move_back_with_one_request() {
     }
 }
 
-/// Open bug: journal/bug-move-back-strands-phones.md.
+/// Open bug: journal/bugs/move-back-strands-phones.md.
 #[test]
 #[should_panic(expected = "known bug: another phone counts in place of the reporter")]
 fn reporter_keeps_a_planner_when_another_phone_does_not_reach_the_standby() {
@@ -719,7 +719,7 @@ fn request_of_one_phone_reverts_a_move_back_to_a_restarted_replica() {
     assert_eq!(request_after_restart(Cluster::start()), [1]);
 }
 
-/// Open bug: journal/bug-move-back-strands-phones.md.
+/// Open bug: journal/bugs/move-back-strands-phones.md.
 #[test]
 #[should_panic(expected = "known bug: a restarted replica takes the cell from its reporter")]
 fn reporter_keeps_a_planner_when_the_preferred_replica_restarts_after_the_takeover() {

@@ -134,13 +134,13 @@ fn publish_during_request(change_parameters: fn(&mut VenueParameters)) -> bool {
     cluster.state.apply(&cluster.state.compute_allocation(&parameters)) == Response::Done
 }
 
-/// journal/bug-light-traffic-blocks-top-up.md
+/// journal/bugs/light-traffic-blocks-top-up.md
 #[test]
 fn open_request_does_not_block_a_top_up() {
     assert!(publish_during_request(|_| ()));
 }
 
-/// journal/bug-light-traffic-blocks-top-up.md
+/// journal/bugs/light-traffic-blocks-top-up.md
 #[test]
 #[should_panic(expected = "known bug: an open request blocks a top-up after a reduction of the typical quota")]
 fn open_request_does_not_block_a_top_up_after_a_reduction_of_the_typical_quota() {
@@ -235,7 +235,7 @@ fn live_match_counts_a_phone_as_complete_where_its_fill_stops() {
     assert_eq!(state.get_placement_progress().complete_phone_count, 0);
 }
 
-/// journal/bug-unplaced-clip-at-kickoff.md
+/// journal/bugs/unplaced-clip-at-kickoff.md
 #[test]
 fn live_match_does_not_count_a_phone_as_complete_that_lacks_an_earlier_clip() {
     let parameters = VenueParameters { cell_count: 1, phones_per_cell: 200, ..VenueParameters::reference(50) };
@@ -341,7 +341,7 @@ fn unallocated_clip_that_is_taken_down_is_retired_when_its_requests_end() {
     assert!(cluster.state.get_allocation_revision() > revision, "no phone is notified");
 }
 
-/// journal/bug-takedown-not-purged-under-load.md
+/// journal/bugs/takedown-not-purged-under-load.md
 #[test]
 fn takedown_reaches_the_phones_once_while_other_requests_defer_the_allocation() {
     let mut cluster = Cluster::start();
@@ -369,7 +369,7 @@ fn takedown_reaches_the_phones_once_while_other_requests_defer_the_allocation() 
     assert!(!cluster.state.is_allocation_current(), "the top-up must still follow");
 }
 
-/// journal/bug-takedown-not-purged-under-load.md
+/// journal/bugs/takedown-not-purged-under-load.md
 #[test]
 fn takedown_reaches_the_phones_within_one_deadline_despite_other_requests() {
     let mut cluster = Cluster::start();
@@ -411,7 +411,7 @@ fn retirement_notice_omits_a_version_until_its_requests_end() {
     assert_eq!((cluster.state.count_open_requests(), list_notified_contents(&cluster)), (1, vec![19, 20]));
 }
 
-/// journal/bug-limited-allocation-not-continued.md
+/// journal/bugs/limited-allocation-not-continued.md
 #[test]
 fn limited_allocation_continues_once_after_each_match_until_it_is_optimal() {
     let parameters = VenueParameters { cell_count: 1, phones_per_cell: 200, ..VenueParameters::reference(50) };

@@ -254,7 +254,7 @@ fn record_from_before_a_restore_by_format_version_3_shows_no_loss_before_the_fir
     assert_eq!([1, 3].map(|hour| state.needs_origin_memory(0, get_time(hour).0)), [false, true]);
 }
 
-/// See journal/bug-raised-quota-lifts-download-limit.md. Phones that enrolled after the backup store its allocation.
+/// See journal/bugs/raised-quota-lifts-download-limit.md. Phones that enrolled after the backup store its allocation.
 #[test]
 fn slightly_larger_quota_keeps_the_download_limit_after_a_restore_without_phones() {
     let [first_parameters, raised_parameters] =
@@ -318,7 +318,7 @@ fn clips_that_a_backup_has_not_allocated_keep_their_pieces() {
     assert_eq!(state.get_allocation().clips, lost_state.get_allocation().clips);
 }
 
-/// See journal/bug-restore-adopts-layouts-of-lost-catalog.md.
+/// See journal/bugs/restore-adopts-layouts-of-lost-catalog.md.
 #[test]
 #[should_panic(expected = "known bug: the adopted layouts do not suit the restored catalog")]
 fn clips_that_a_lost_publication_displaced_get_their_allocation_back() {
@@ -350,7 +350,7 @@ fn clips_that_a_lost_publication_displaced_get_their_allocation_back() {
     );
 }
 
-/// See journal/bug-restore-evicts-refilled-pieces.md.
+/// See journal/bugs/restore-evicts-refilled-pieces.md.
 #[test]
 #[should_panic(expected = "known bug: a restore assigns fewer pieces than phones have stored since the backup")]
 fn restore_keeps_the_pieces_that_phones_have_stored_since_the_backup() {

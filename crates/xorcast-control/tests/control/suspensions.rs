@@ -435,7 +435,7 @@ fn requests_that_return_without_a_reservation_leave_the_capacity_of_others() {
     assert!(cap_share <= 1.27, "cap_share = {cap_share}");
 }
 
-/// See journal/bug-closed-connection-ends-reservation.md.
+/// See journal/bugs/closed-connection-ends-reservation.md.
 #[test]
 #[should_panic(expected = "known bug: the postponement exceeds the suspension")]
 fn suspension_that_starts_with_a_disconnection_postpones_by_at_most_its_duration() {
@@ -578,7 +578,7 @@ fn restart_of_an_app_that_was_killed_during_a_suspension_ends_its_reservation() 
     assert_reservation(&mut cluster, capacity, false);
 }
 
-/// See journal/bug-closed-connection-ends-reservation.md.
+/// See journal/bugs/closed-connection-ends-reservation.md.
 #[test]
 #[should_panic(expected = "known bug: the takeover has ended the reservation")]
 fn reservation_outlasts_a_disconnection_during_a_suspension_and_a_takeover() {

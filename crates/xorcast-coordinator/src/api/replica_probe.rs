@@ -234,7 +234,7 @@ mod tests {
         find_blocking_cell(&config, &results, 1, phase, |phone| Some(phone.0) == requesting_phone).is_none()
     }
 
-    /// journal/bug-move-ignores-paused-phones.md. Phones 0 to 7 are silent at replica 1.
+    /// journal/bugs/move-ignores-paused-phones.md. Phones 0 to 7 are silent at replica 1.
     #[test]
     fn silent_phones_delay_a_move_until_the_timeout_unless_their_cell_answers_a_replacement() {
         // Replica 0's responders and silent phones, the requesting phone, and whether the move is permitted at once.
@@ -257,7 +257,7 @@ mod tests {
         }
     }
 
-    /// journal/bug-move-ignores-paused-phones.md. Phone 0 is suspended, and connected only to replica 1.
+    /// journal/bugs/move-ignores-paused-phones.md. Phone 0 is suspended, and connected only to replica 1.
     #[test]
     #[should_panic(expected = "known bug: the move stops the only replica of an idle phone")]
     fn only_replica_of_a_suspended_idle_phone_does_not_move() {
@@ -268,7 +268,7 @@ mod tests {
         );
     }
 
-    /// journal/bug-move-ignores-paused-phones.md. Phones 0 to 7 are suspended, and have just been cut from replica 0.
+    /// journal/bugs/move-ignores-paused-phones.md. Phones 0 to 7 are suspended, and have just been cut from replica 0.
     #[test]
     #[should_panic(expected = "known bug: a suspended phone's dead connection counts")]
     fn dead_connections_of_suspended_phones_permit_no_move() {
@@ -277,7 +277,7 @@ mod tests {
         assert!(!is_permitted, "known bug: a suspended phone's dead connection counts");
     }
 
-    /// journal/bug-waking-phones-block-move.md. The only phone of the cell has just been suspended again.
+    /// journal/bugs/waking-phones-block-move.md. The only phone of the cell has just been suspended again.
     #[test]
     fn suspended_phone_that_is_connected_to_every_replica_delays_no_move() {
         for requesting_phone in [None, Some(0)] {
@@ -286,7 +286,7 @@ mod tests {
         }
     }
 
-    /// journal/bug-suspended-phone-pauses-admission.md. Replica 0 has restarted if it has no silent phone.
+    /// journal/bugs/suspended-phone-pauses-admission.md. Replica 0 has restarted if it has no silent phone.
     #[test]
     fn suspended_phone_blocks_no_move_outside_a_match() {
         for silent_ids in [0..1, 0..0] {
@@ -295,7 +295,7 @@ mod tests {
         }
     }
 
-    /// journal/bug-move-stops-only-reachable-replica.md
+    /// journal/bugs/move-stops-only-reachable-replica.md
     #[test]
     fn replica_that_phones_of_a_cell_do_not_reach_is_no_replacement_for_a_move() {
         let cases = [

@@ -226,7 +226,7 @@ fn piped_webm_recut_has_the_same_bytes_as_an_export_that_was_cut_between_cluster
     assert!(probe_bytes(&export[..recut.len()]).unwrap().has_unconfirmed_end);
 }
 
-/// No check can accept the complete file and refuse the cut one (journal/bug-cut-matroska-without-duration.md).
+/// No check can accept the complete file and refuse the cut one (journal/bugs/cut-matroska-without-duration.md).
 #[test]
 fn complete_webm_without_a_duration_has_the_same_bytes_as_a_longer_one_that_was_cut() {
     let [short, long] = [2, 4].map(|end_s| {
@@ -312,7 +312,7 @@ fn gap_of_all_streams_that_is_shorter_than_their_skew_is_a_discontinuity() {
     assert_eq!(list_restart_offsets(&recordings.concat()).len(), 1);
 }
 
-/// journal/bug-long-caption-looks-truncated.md
+/// journal/bugs/long-caption-looks-truncated.md
 #[test]
 fn piped_matroska_file_whose_caption_outlasts_the_video_is_complete() {
     let directory = tempfile::tempdir().unwrap();

@@ -80,7 +80,7 @@ fn extents_that_were_split_for_other_reasons_are_no_seek_points() {
     assert_eq!(SeekPoints::from_playback(&playback), None);
 }
 
-/// journal/bug-open-gop-seek-hangs.md
+/// journal/bugs/open-gop-seek-hangs.md
 #[test]
 fn open_groups_of_pictures_have_no_seek_points() {
     let bytes = encode_file("a.ts", "-c:v libx264 -g 25 -sc_threshold 0 -x264-params open-gop=1");

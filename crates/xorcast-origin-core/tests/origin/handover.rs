@@ -426,7 +426,7 @@ fn move_lease_with_fill(fill: xorcast_origin_core::VerifiedFill) -> [bool; 2] {
     [contact.fill_reached_at.is_some(), contact.fill_failed_over_at.is_some()]
 }
 
-/// See journal/bug-fill-hides-origin-failover.md.
+/// See journal/bugs/fill-hides-origin-failover.md.
 #[test]
 fn fill_that_moves_the_lease_records_a_failover() {
     let phone = xorcast_proto::PhoneId(FIRST_PHONE);

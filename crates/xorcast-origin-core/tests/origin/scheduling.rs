@@ -151,7 +151,7 @@ fn backlog_uses_the_cap_without_exceeding_it_and_waiting_phones_get_keepalives()
     assert!(times.windows(2).all(|pair| pair[1] - pair[0] < ORIGIN_TIMEOUT / 2));
 }
 
-/// journal/bug-replacement-waits-in-busy-match.md
+/// journal/bugs/replacement-waits-in-busy-match.md
 #[test]
 #[should_panic(expected = "known bug: an editor's download starves behind requests")]
 fn editor_download_progresses_while_requests_use_the_cap() {

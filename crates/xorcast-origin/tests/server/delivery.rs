@@ -31,7 +31,7 @@ async fn fill_returns_every_piece_of_the_code_outside_the_cap() {
     assert!(cluster.read_egress_log(0).is_empty());
 }
 
-/// journal/bug-own-fill-delays-request.md
+/// journal/bugs/own-fill-delays-request.md
 #[tokio::test]
 async fn fill_pauses_within_a_response_and_resumes() {
     let cluster = Cluster::start(1).await;
@@ -46,7 +46,7 @@ async fn fill_pauses_within_a_response_and_resumes() {
     assert!(download.await.unwrap() == clip.encode_pieces(&pieces));
 }
 
-/// journal/bug-own-fill-delays-request.md
+/// journal/bugs/own-fill-delays-request.md
 #[tokio::test]
 async fn fill_that_is_always_paused_still_completes() {
     let cluster = Cluster::start(1).await;
@@ -56,7 +56,7 @@ async fn fill_that_is_always_paused_still_completes() {
     assert!(download.await.expect("the fill starves").unwrap() == clip.encode_pieces(&[3]));
 }
 
-/// journal/bug-own-fill-delays-request.md
+/// journal/bugs/own-fill-delays-request.md
 #[tokio::test]
 #[should_panic(expected = "known bug: the open response of a paused fill still takes the link")]
 async fn origin_sends_nothing_further_to_a_paused_fill() {

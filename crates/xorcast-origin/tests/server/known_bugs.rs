@@ -37,7 +37,7 @@ async fn stalled_readers_stay_under_the_cap_when_they_resume() {
     assert!(start.elapsed() > Duration::from_secs(4), "known bug: stalled readers exceed the cap");
 }
 
-/// journal/bug-free-fills-outlast-kickoff.md
+/// journal/bugs/free-fills-outlast-kickoff.md
 #[tokio::test]
 #[should_panic(expected = "known bug: fills exceed the cap of an origin without replicas")]
 async fn fills_from_the_placement_end_or_stay_under_the_cap_without_the_replicas() {

@@ -95,7 +95,7 @@ fn evicted_clip_sends_its_recovery_pieces() {
     assert!(frames.is_some(), "an eviction deleted the recovery pieces");
 }
 
-/// journal/bug-replay-serves-damaged-clip.md
+/// journal/bugs/replay-serves-damaged-clip.md
 #[test]
 fn damaged_copy_is_no_longer_offered_but_a_slow_one_is() {
     let (mut fixture, clip) = create_sharer(1, 3);
@@ -107,7 +107,7 @@ fn damaged_copy_is_no_longer_offered_but_a_slow_one_is() {
     }
 }
 
-/// journal/bug-watched-clips-exhaust-disk-reserve.md
+/// journal/bugs/watched-clips-exhaust-disk-reserve.md
 #[test]
 fn disk_reserve_of_three_clips_suffices_for_consecutive_requests() {
     let mut fixture = Fixture::new();
@@ -146,7 +146,7 @@ fn full_disk_deletes_only_the_oldest_clip_that_the_app_does_not_hold() {
     assert!(fixture.has_sent(0, PhoneMessage::Status(status)));
 }
 
-/// journal/bug-console-clips-exhaust-disk-reserve.md
+/// journal/bugs/console-clips-exhaust-disk-reserve.md
 #[test]
 fn full_disk_makes_the_driver_release_only_the_necessary_clips() {
     let mut fixture = create_sharer_with_space(4);
@@ -170,7 +170,7 @@ fn copy_has_no_recovery_pieces_without_space_for_the_next_download() {
     }
 }
 
-/// journal/bug-many-evictions-delete-early.md
+/// journal/bugs/many-evictions-delete-early.md
 #[test]
 #[should_panic(expected = "known bug: a clip was deleted within one deadline of its eviction")]
 fn evicted_clip_outlasts_many_completions_of_small_files() {
@@ -196,7 +196,7 @@ fn full_disk_deletes_the_copy_of_a_cached_clip_first() {
     assert!(can_send_ordered_clip_on_full_disk(30));
 }
 
-/// journal/bug-full-sharers-delete-requested-copies.md
+/// journal/bugs/full-sharers-delete-requested-copies.md
 #[test]
 #[should_panic(expected = "known bug: a full disk deletes an ordered copy")]
 fn full_disk_keeps_an_ordered_copy_among_uncached_ones() {

@@ -128,7 +128,7 @@ fn failure_before_the_acceptance_is_not_late() {
     assert_eq!(record_reports(&mut fixture), [RequestStage::Cancelled]);
 }
 
-/// journal/bug-retransmitted-report-in-next-match.md
+/// journal/bugs/retransmitted-report-in-next-match.md
 #[test]
 fn repeated_report_has_the_replicas_time_and_a_tolerance_that_doubles() {
     let (mut fixture, sent_at) = (Fixture::new(), Timestamp(1 << 50));

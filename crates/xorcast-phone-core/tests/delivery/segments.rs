@@ -213,7 +213,7 @@ fn fetch_pieces(fixture: &mut Fixture, clip: &Clip, grant_id: u64, pieces: Vec<P
     clip.build_chunks(&fetch).into_iter().for_each(|chunk| fixture.send_response(0, chunk));
 }
 
-/// journal/bug-damaged-download-is-late.md
+/// journal/bugs/damaged-download-is-late.md
 #[test]
 fn damage_in_a_symbol_log_costs_only_its_symbols() {
     let (mut fixture, clip) = start_download();
@@ -228,7 +228,7 @@ fn damage_in_a_symbol_log_costs_only_its_symbols() {
     assert_eq!(fixture.verify_completion(1, &clip), [0.0, 30.0, 0.0, 14.0]);
 }
 
-/// journal/bug-damaged-download-is-late.md
+/// journal/bugs/damaged-download-is-late.md
 #[test]
 fn damage_in_both_the_file_and_its_symbol_log_costs_only_the_damaged_symbols() {
     let (mut fixture, clip) = start_download();
@@ -250,7 +250,7 @@ fn damage_in_both_the_file_and_its_symbol_log_costs_only_the_damaged_symbols() {
     assert_eq!(fixture.verify_completion(1, &clip), [0.0, 4.0, 0.0, 40.0]);
 }
 
-/// journal/bug-unreadable-symbol-log-fails-request.md
+/// journal/bugs/unreadable-symbol-log-fails-request.md
 #[test]
 fn unreadable_log_of_a_decoded_segment_is_collected_again_for_the_second_decoding() {
     let (mut fixture, clip) = start_download();
@@ -266,7 +266,7 @@ fn unreadable_log_of_a_decoded_segment_is_collected_again_for_the_second_decodin
     assert_eq!(fixture.verify_completion(1, &clip), [0.0, 0.0, 0.0, 44.0]);
 }
 
-/// journal/bug-unreadable-symbol-log-fails-request.md
+/// journal/bugs/unreadable-symbol-log-fails-request.md
 #[test]
 fn unreadable_log_fails_the_request_after_two_restarts_or_on_a_full_disk() {
     for (kind, attempt_count) in [(io::ErrorKind::UnexpectedEof, 3), (io::ErrorKind::StorageFull, 1)] {

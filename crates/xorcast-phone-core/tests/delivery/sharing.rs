@@ -184,7 +184,7 @@ fn delayed_order_is_sent_at_its_time_unless_consent_cell_or_epoch_has_changed() 
     }
 }
 
-/// journal/bug-resumed-sharer-transmits-after-peering-off.md
+/// journal/bugs/resumed-sharer-transmits-after-peering-off.md
 #[test]
 fn order_that_has_waited_in_the_socket_during_a_suspension_is_declined() {
     let (mut fixture, clip) = create_sender();
@@ -241,7 +241,7 @@ fn orders_are_executed_after_the_clock_of_the_planner_has_stopped_or_been_set_ba
     assert!(is_order_executed(&mut fixture, &clip, NEXT_EPOCH, 1));
 }
 
-/// journal/bug-short-suspension-outlasts-peering.md
+/// journal/bugs/short-suspension-outlasts-peering.md
 #[test]
 #[should_panic(expected = "known bug: an order from before the suspension was executed")]
 fn order_that_has_waited_during_a_short_suspension_is_declined() {
@@ -253,7 +253,7 @@ fn order_that_has_waited_during_a_short_suspension_is_declined() {
     assert!(!is_executed, "known bug: an order from before the suspension was executed");
 }
 
-/// journal/bug-evicted-clips-exceed-limits.md
+/// journal/bugs/evicted-clips-exceed-limits.md
 #[test]
 fn burst_of_completions_keeps_the_earlier_clips_within_twice_the_size_limit() {
     let geometry = Geometry { symbol_bytes: 2, stripe_count: 1 };

@@ -72,7 +72,7 @@ fn grant_ends_when_every_origin_stays_silent() {
     }
 }
 
-/// journal/bug-own-fill-delays-request.md
+/// journal/bugs/own-fill-delays-request.md
 #[test]
 fn request_needs_the_downlink_only_while_its_fetch_is_behind() {
     let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 20));
@@ -96,7 +96,7 @@ fn request_needs_the_downlink_only_while_its_fetch_is_behind() {
     assert!(!needs_downlink(&mut fixture), "no origin is reachable");
 }
 
-/// journal/bug-slow-downlink-gets-duplicates.md
+/// journal/bugs/slow-downlink-gets-duplicates.md
 #[test]
 #[should_panic(expected = "known bug: a standby's rejection discards the pieces that a slow link is carrying")]
 fn started_fetch_continues_after_a_standby_rejects_its_expired_grant() {
@@ -118,7 +118,7 @@ fn started_fetch_continues_after_a_standby_rejects_its_expired_grant() {
     );
 }
 
-/// journal/bug-slow-downlink-gets-duplicates.md
+/// journal/bugs/slow-downlink-gets-duplicates.md
 #[test]
 #[should_panic(expected = "known bug: one timeout ends a queued fetch after an earlier timeout at the standby")]
 fn timeout_at_a_standby_is_forgotten_while_the_first_origin_responds() {

@@ -211,7 +211,7 @@ mod tests {
         catalog
     }
 
-    /// journal/bug-posters-delay-accepted-request.md
+    /// journal/bugs/posters-delay-accepted-request.md
     #[tokio::test]
     async fn abandoned_poster_counts_as_in_flight_until_its_response() {
         let catalog = abandon_fetch().await;
@@ -264,7 +264,7 @@ mod tests {
         driver
     }
 
-    /// Open bug: journal/bug-posters-delay-accepted-request.md
+    /// Open bug: journal/bugs/posters-delay-accepted-request.md
     #[tokio::test]
     #[should_panic(expected = "known bug: posters take the link from an accepted request")]
     async fn posters_leave_the_link_to_an_accepted_request() {

@@ -327,7 +327,7 @@ mod tests {
         url
     }
 
-    /// journal/bug-console-clips-exhaust-disk-reserve.md
+    /// journal/bugs/console-clips-exhaust-disk-reserve.md
     #[tokio::test]
     async fn clip_is_freed_once_each_of_its_urls_has_been_deleted() {
         let (gateway, listener) = Gateway::bind(0, Geometry::for_clip_size(1 << 20)).unwrap();
@@ -347,7 +347,7 @@ mod tests {
         assert_eq!(weak_buffer.strong_count(), 0, "the clip is held after the DELETE of each URL");
     }
 
-    /// journal/bug-delete-unpins-other-request.md
+    /// journal/bugs/delete-unpins-other-request.md
     #[tokio::test]
     async fn url_stays_pinned_after_its_retention_although_another_one_has_been_deleted() {
         let (gateway, listener) = Gateway::bind(0, Geometry::for_clip_size(1 << 20)).unwrap();

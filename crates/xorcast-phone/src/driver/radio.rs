@@ -189,7 +189,7 @@ mod tests {
         end_sender
     }
 
-    /// journal/bug-stalled-storage-blocks-phone.md
+    /// journal/bugs/stalled-storage-blocks-phone.md
     #[tokio::test]
     async fn opt_out_during_a_stalled_settings_write_discards_the_waiting_frames() {
         let (_directory, phone, mut receiver) = start_sharer_with_budget().await;
@@ -216,7 +216,7 @@ mod tests {
         assert_eq!(receive_stripe(&mut receiver).await, 2);
     }
 
-    /// journal/bug-stalled-storage-blocks-phone.md
+    /// journal/bugs/stalled-storage-blocks-phone.md
     #[tokio::test]
     async fn frames_that_wait_longer_than_a_lease_are_discarded() {
         let (_directory, phone, mut receiver) = start_sharer_with_budget().await;
@@ -229,7 +229,7 @@ mod tests {
         assert_eq!(receive_stripe(&mut receiver).await, 2, "a frame left after the end of its lease");
     }
 
-    /// journal/bug-stalled-storage-blocks-phone.md
+    /// journal/bugs/stalled-storage-blocks-phone.md
     #[tokio::test]
     async fn request_is_decided_during_a_stalled_settings_write() {
         let (_directory, phone, _receiver) = start_sharer_with_budget().await;
@@ -317,7 +317,7 @@ mod tests {
         phone.driver.pass_message_to_delivery(ReplicaIndex(0), CoordinatorMessage::Order(order));
     }
 
-    /// journal/bug-slow-reads-stop-coded-delivery.md
+    /// journal/bugs/slow-reads-stop-coded-delivery.md
     #[tokio::test]
     async fn order_with_many_slow_reads_is_sent() {
         let (_directory, phone, mut receiver) = start_sharer_with_budget().await;
@@ -327,7 +327,7 @@ mod tests {
         assert_eq!(receive_stripe(&mut receiver).await, 0);
     }
 
-    /// journal/bug-lease-renewal-overtakes-orders.md
+    /// journal/bugs/lease-renewal-overtakes-orders.md
     #[tokio::test]
     async fn lease_request_is_queued_behind_an_order_with_slow_reads() {
         let (_directory, phone, _receiver) = start_sharer_with_budget().await;
@@ -357,7 +357,7 @@ mod tests {
         assert!(phone.get_status().has_consent && settings_path.exists());
     }
 
-    /// journal/bug-frames-after-directory-deletion.md
+    /// journal/bugs/frames-after-directory-deletion.md
     #[tokio::test]
     async fn transmission_after_a_deletion_of_the_data_directory_withdraws_the_consent() {
         let (directory, phone, _receiver) = start_sharer_with_budget().await;
@@ -368,7 +368,7 @@ mod tests {
         assert!(withdrawal.is_ok(), "the phone shares until the next poll");
     }
 
-    /// journal/bug-first-order-after-directory-deletion.md
+    /// journal/bugs/first-order-after-directory-deletion.md
     #[tokio::test]
     #[should_panic(expected = "known bug: a frame has left after the deletion")]
     async fn first_order_after_a_deletion_of_the_data_directory_sends_no_frame() {

@@ -136,7 +136,7 @@ mod tests {
         tokio::time::timeout(Duration::from_secs(60), poll).await.expect("the condition is still false");
     }
 
-    /// journal/bug-write-errors-renew-upload-budget.md
+    /// journal/bugs/write-errors-renew-upload-budget.md
     #[tokio::test]
     async fn budget_pauses_sharing_until_the_upload_count_can_be_written() {
         let directory = tempfile::tempdir().unwrap();

@@ -301,7 +301,7 @@ mod tests {
 
     use super::*;
 
-    /// journal/bug-console-clips-exhaust-disk-reserve.md
+    /// journal/bugs/console-clips-exhaust-disk-reserve.md
     #[test]
     fn full_disk_releases_only_the_idle_console_pins_that_hold_a_file() {
         let (directory, size_bytes) = (tempfile::tempdir().unwrap(), 5 << 20);
@@ -324,7 +324,7 @@ mod tests {
         assert_eq!([(); 2].map(|()| pins.release_retained_pin(now)), [true, false]);
     }
 
-    /// journal/bug-console-clips-exhaust-disk-reserve.md
+    /// journal/bugs/console-clips-exhaust-disk-reserve.md
     #[tokio::test]
     async fn storage_of_a_phone_releases_the_pins_of_its_gateway() {
         let (directory, size_bytes) = (tempfile::tempdir().unwrap(), 5 << 20);

@@ -130,7 +130,7 @@ async fn head_has_the_headers_of_get_and_no_body() {
     }
 }
 
-/// journal/bug-repaired-clip-serves-damaged-copy.md
+/// journal/bugs/repaired-clip-serves-damaged-copy.md
 #[tokio::test]
 async fn version_url_serves_the_intact_one_of_two_copies() {
     for damaged_index in 0..2 {

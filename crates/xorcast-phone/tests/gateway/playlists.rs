@@ -159,7 +159,7 @@ async fn video_element_seeks_only_to_idr_frames() {
     }
 }
 
-/// journal/bug-open-gop-seek-hangs.md
+/// journal/bugs/open-gop-seek-hangs.md
 #[tokio::test]
 #[should_panic(expected = "known bug: hls.js seeks to a frame that is not IDR")]
 async fn script_player_seeks_only_to_idr_frames() {
@@ -167,7 +167,7 @@ async fn script_player_seeks_only_to_idr_frames() {
     assert_eq!(durations_s, [7.0], "known bug: hls.js seeks to a frame that is not IDR");
 }
 
-/// No playlist of the open download is exact for both (journal/bug-earlier-transport-stream-estimate.md).
+/// No playlist of the open download is exact for both (journal/bugs/earlier-transport-stream-estimate.md).
 #[tokio::test]
 async fn clips_with_the_same_downloaded_prefix_can_need_different_playlists() {
     let mut clips =
@@ -180,7 +180,7 @@ async fn clips_with_the_same_downloaded_prefix_can_need_different_playlists() {
     assert_ne!(fetch_playlist(&clips[0], 7, true).await, fetch_playlist(&clips[1], 7, true).await);
 }
 
-/// journal/bug-repaired-playlist-has-holes.md
+/// journal/bugs/repaired-playlist-has-holes.md
 #[tokio::test]
 async fn playlist_of_a_damaged_copy_waits_for_the_whole_replacement() {
     let null_packet = [&[0x47, 0x1f, 0xff, 0x10][..], &[0xff; 184]].concat();

@@ -232,7 +232,7 @@ async fn delete_releases_a_stream_whose_response_is_still_open() {
     }
 }
 
-/// journal/bug-repaired-stream-ends-at-takedown.md
+/// journal/bugs/repaired-stream-ends-at-takedown.md
 #[tokio::test]
 async fn open_stream_holds_the_copy_that_has_replaced_its_damaged_one() {
     for newer_stream_count in [0, MAX_PAGE_STREAMS] {

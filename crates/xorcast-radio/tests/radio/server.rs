@@ -145,7 +145,7 @@ async fn phone_reconnects_after_a_server_restart() {
     phone.expect_events([Event::Frame(1, 0), SENT]).await;
 }
 
-/// journal/bug-radio-fallback-delays-reconnection.md. The server starts during a handshake with the other address.
+/// journal/bugs/radio-fallback-delays-reconnection.md. The server starts during a handshake with the other address.
 async fn connect_with_stalled_address(is_fallback_stalled: bool) {
     let setup = generate_setup();
     let (mut config, mut fallback) = (setup.config.clone(), setup.config.radios[0].clone());

@@ -92,7 +92,7 @@ async fn issue_phone_tokens(cluster: &LocalCluster, requests: &[(&str, u64)]) ->
     Ok(tokens)
 }
 
-/// journal/bug-repeated-phone-token-request.md
+/// journal/bugs/repeated-phone-token-request.md
 #[tokio::test]
 async fn revocation_covers_every_attempt_of_a_phone_token_request_and_no_other_request() -> Result<()> {
     let cluster = start_cluster(1).await?;
@@ -111,7 +111,7 @@ async fn revocation_covers_every_attempt_of_a_phone_token_request_and_no_other_r
     Ok(())
 }
 
-/// journal/bug-repeated-token-request-extends-expiry.md
+/// journal/bugs/repeated-token-request-extends-expiry.md
 #[tokio::test]
 #[should_panic(expected = "known bug: a repeated token request gets a later expiry")]
 async fn repeated_token_request_gets_the_first_expiry() {

@@ -87,7 +87,7 @@ async fn follower_commits_in_time_at_a_round_trip_of_450_ms() {
     assert_timely_commits(Duration::from_millis(225)).await;
 }
 
-/// See journal/bug-slower-replica-links-refuse-requests.md.
+/// See journal/bugs/slower-replica-links-refuse-requests.md.
 #[tokio::test]
 #[should_panic(expected = "commits have exceeded")]
 async fn follower_commits_in_time_at_a_round_trip_above_the_lease() {

@@ -66,7 +66,7 @@ async fn closing_between_matches_ends_no_match() {
     .await;
 }
 
-/// See journal/bug-readiness-lags-with-replicas-per-phone.md. A periodic record can hide an omission in one match.
+/// See journal/bugs/readiness-lags-with-replicas-per-phone.md. A periodic record can hide an omission in one match.
 #[tokio::test]
 async fn every_replica_counts_a_phone_that_connects_to_only_two() {
     run_cluster_script(

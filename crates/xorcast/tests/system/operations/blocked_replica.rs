@@ -2,7 +2,7 @@
 
 use super::run_cluster_script;
 
-/// journal/bug-readiness-queues-behind-blocked-replica.md
+/// journal/bugs/readiness-queues-behind-blocked-replica.md
 ///
 /// A preloaded library redirects replica 0's connections to replica 2's API to a listener that accepts none.
 /// Each query waits 2 s for replica 2, so the last of 15 sequential ones would take 30 s.

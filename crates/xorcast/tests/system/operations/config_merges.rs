@@ -19,7 +19,7 @@ async fn restore_keeps_a_setting_that_follows_a_reset_of_the_revision() {
     .await;
 }
 
-/// See journal/bug-live-merge-stops-moved-radio.md.
+/// See journal/bugs/live-merge-stops-moved-radio.md.
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn origin_that_returns_during_a_match_stops_no_moved_radio() {
@@ -38,7 +38,7 @@ async fn origin_that_returns_during_a_match_stops_no_moved_radio() {
     .await;
 }
 
-/// See journal/bug-restore-applies-omitted-setting.md.
+/// See journal/bugs/restore-applies-omitted-setting.md.
 #[tokio::test]
 async fn restore_keeps_a_cap_that_a_command_has_confirmed_without_a_change() {
     run_restore_script(
@@ -117,7 +117,7 @@ async fn repetition_of_a_lost_retirement_keeps_the_deferred_settings() {
     .await;
 }
 
-/// journal/bug-repeated-rotation-drops-lost-settings.md
+/// journal/bugs/repeated-rotation-drops-lost-settings.md
 #[tokio::test]
 async fn repetition_of_an_abandoned_rotation_keeps_the_deferred_settings() {
     run_restore_script(
@@ -200,7 +200,7 @@ async fn outdated_origin_with_a_higher_cap_stops_no_moved_radio() {
     start_outdated_origin_beside_moved_radio(20000).await;
 }
 
-/// See journal/bug-outdated-origin-stops-moved-radio.md.
+/// See journal/bugs/outdated-origin-stops-moved-radio.md.
 #[cfg(target_os = "linux")]
 #[tokio::test]
 #[should_panic(expected = "the merge supersedes the radio's move (status 1)")]

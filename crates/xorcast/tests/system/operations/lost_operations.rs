@@ -167,7 +167,7 @@ async fn empty_cluster_keeps_the_cells_that_the_revision_of_a_used_origin_lacks(
     .await;
 }
 
-/// See journal/bug-restored-cell-reverts-configuration.md.
+/// See journal/bugs/restored-cell-reverts-configuration.md.
 #[tokio::test]
 async fn restore_that_adds_a_lost_cell_keeps_the_later_configuration_of_stopped_origins() {
     let output = run_restore_script(
@@ -223,7 +223,7 @@ async fn run_checks_after_superseded_changes(checks: &str) {
     run_restore_script(&[setup, checks, final_checks].concat()).await;
 }
 
-/// See journal/bug-change-after-restore-drops-lost-settings.md.
+/// See journal/bugs/change-after-restore-drops-lost-settings.md.
 #[cfg(target_os = "linux")]
 #[tokio::test]
 #[should_panic(expected = "known bug: a change after a restore drops lost settings (status 1)")]
@@ -236,7 +236,7 @@ async fn change_after_a_restore_keeps_the_setting_that_a_stopped_origin_remember
     .await;
 }
 
-/// See journal/bug-change-after-restore-drops-lost-settings.md.
+/// See journal/bugs/change-after-restore-drops-lost-settings.md.
 #[cfg(target_os = "linux")]
 #[tokio::test]
 #[should_panic(expected = "known bug: a change after a restore drops a lost move (status 1)")]
@@ -397,7 +397,7 @@ async fn returning_origins_override_no_setting_that_a_command_has_confirmed() {
     .await;
 }
 
-/// See journal/bug-phones-keep-lost-revision.md.
+/// See journal/bugs/phones-keep-lost-revision.md.
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn phone_drops_the_move_of_an_origin_that_a_restore_has_lost() {
@@ -418,7 +418,7 @@ async fn phone_drops_the_move_of_an_origin_that_a_restore_has_lost() {
     assert!(output.contains("move: dropped"), "known bug: a phone keeps a revision that a restore has lost: {output}");
 }
 
-/// See journal/bug-phones-keep-lost-radio-address.md.
+/// See journal/bugs/phones-keep-lost-radio-address.md.
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn phone_finds_a_radio_at_the_address_of_the_backup() {
@@ -440,7 +440,7 @@ async fn phone_finds_a_radio_at_the_address_of_the_backup() {
     .await;
 }
 
-/// journal/bug-phones-keep-lost-radio-address.md. The second lost revision does not reopen the phone's radio.
+/// journal/bugs/phones-keep-lost-radio-address.md. The second lost revision does not reopen the phone's radio.
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn phone_finds_the_radio_of_the_backup_after_two_lost_revisions() {

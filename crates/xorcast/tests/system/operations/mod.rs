@@ -350,7 +350,7 @@ async fn wrong_clocks_are_named_and_corrected_ones_recover() {
     run_cluster_script(&format!("{CLOCK_FUNCTIONS}{script}")).await;
 }
 
-/// journal/bug-wrong-clock-keeps-stale-origin-health.md
+/// journal/bugs/wrong-clock-keeps-stale-origin-health.md
 ///
 /// Origin 1 lacks the cap lease, and only one replica serves it the policy. By the wrong clock, its token has expired.
 #[cfg(target_os = "linux")]
@@ -371,7 +371,7 @@ async fn standby_origin_counts_as_running_with_one_replica_down_and_one_wrong_cl
     run_cluster_script(&format!("{CLOCK_FUNCTIONS}{script}")).await;
 }
 
-/// journal/bug-clock-tie-stops-origins.md
+/// journal/bugs/clock-tie-stops-origins.md
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn origins_decide_between_the_clocks_of_two_restarted_replicas() {

@@ -292,7 +292,7 @@ async fn idle_phone_does_not_erase_the_failover_of_another() {
     run_cluster_script(&["unreached=0", START_WITH_UNREACHED_ORIGIN, script].concat()).await;
 }
 
-/// journal/bug-fill-hides-origin-failover.md
+/// journal/bugs/fill-hides-origin-failover.md
 #[tokio::test]
 async fn origin_to_which_only_a_fill_has_failed_over_does_not_move() {
     run_cluster_script(
@@ -339,7 +339,7 @@ const START_WITH_PARTITIONED_PHONE: &str = r#"
     partitioned_pid=$phone_pid
 "#;
 
-/// journal/bug-move-counts-dead-connections.md. A stopped process with the same ID holds the dead connections.
+/// journal/bugs/move-counts-dead-connections.md. A stopped process with the same ID holds the dead connections.
 #[tokio::test]
 async fn replica_with_only_dead_connections_is_no_replacement_for_a_move() {
     let script = r#"
@@ -356,7 +356,7 @@ async fn replica_with_only_dead_connections_is_no_replacement_for_a_move() {
     run_cluster_script(&[START_WITH_PARTITIONED_PHONE, script].concat()).await;
 }
 
-/// journal/bug-move-ignores-half-of-a-cell.md
+/// journal/bugs/move-ignores-half-of-a-cell.md
 #[tokio::test]
 async fn only_replica_of_half_a_cell_does_not_move() {
     let script = r#"
@@ -369,7 +369,7 @@ async fn only_replica_of_half_a_cell_does_not_move() {
     run_cluster_script(&[START_WITH_PARTITIONED_PHONE, script].concat()).await;
 }
 
-/// journal/bug-suspended-phones-block-move.md
+/// journal/bugs/suspended-phones-block-move.md
 #[tokio::test]
 async fn replica_with_every_running_phone_is_a_replacement_for_a_move() {
     let script = r#"
@@ -387,7 +387,7 @@ async fn replica_with_every_running_phone_is_a_replacement_for_a_move() {
     run_cluster_script(&[START_WITH_PARTITIONED_PHONE, script].concat()).await;
 }
 
-/// journal/bug-move-ignores-paused-phones.md
+/// journal/bugs/move-ignores-paused-phones.md
 #[tokio::test]
 async fn only_replica_of_a_suspended_cell_does_not_move() {
     let script = r#"

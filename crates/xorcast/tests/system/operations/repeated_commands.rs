@@ -262,7 +262,7 @@ async fn revocation_after_a_restore_covers_a_lost_token_that_revokes_another() {
     .await;
 }
 
-/// See journal/bug-segment-raises-publication-index.md.
+/// See journal/bugs/segment-raises-publication-index.md.
 #[tokio::test]
 async fn segmented_clip_keeps_its_order_of_publication() {
     run_cluster_script(

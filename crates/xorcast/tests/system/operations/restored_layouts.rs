@@ -29,7 +29,7 @@ async fn backup_from_before_the_first_enrolment_gets_the_later_layouts() {
     .await;
 }
 
-/// See journal/bug-enrolment-before-origin-reverts-layouts.md.
+/// See journal/bugs/enrolment-before-origin-reverts-layouts.md.
 #[tokio::test]
 #[should_panic(expected = "known bug: an enrolment freezes the layouts of the backup (status 1)")]
 async fn phone_that_enrols_before_an_origin_returns_keeps_its_layouts() {

@@ -62,14 +62,14 @@ const BACK_UP_DURING_ROTATION: &str = r#"
     kill_replicas 0; install_files coordinator-0; start_replicas 0
 "#;
 
-/// journal/bug-restore-during-rotation.md
+/// journal/bugs/restore-during-rotation.md
 #[tokio::test]
 async fn restore_during_a_partly_installed_rotation_forms_a_cluster() {
     let script = "restore_cluster 0 venue.backup; wait_for_servers; confirm_restore live; check_catalogs goal";
     run_restore_script(&[BACK_UP_DURING_ROTATION, script].concat()).await;
 }
 
-/// journal/bug-restore-during-rotation.md. It fails only after the manual's remedy has worked.
+/// journal/bugs/restore-during-rotation.md. It fails only after the manual's remedy has worked.
 #[tokio::test]
 #[should_panic(expected = "known bug: replica 1 lacks the new authority (status 124)")]
 async fn restore_during_a_partly_installed_rotation_forms_a_cluster_without_the_origins() {
@@ -463,7 +463,7 @@ async fn rolled_back_cluster_lists_no_taken_down_clip_while_its_origins_are_down
     assert!(!output.contains("listed: foul"), "known bug: a rolled-back cluster serves while its origins are down");
 }
 
-/// journal/bug-restore-undoes-unnamed-writes.md
+/// journal/bugs/restore-undoes-unnamed-writes.md
 #[tokio::test]
 #[should_panic(expected = "known bug: status omits a lost title")]
 async fn status_names_a_clip_whose_title_a_restore_has_lost() {

@@ -221,7 +221,7 @@ async fn keys_are_not_retired_while_an_unreachable_radio_has_the_previous_ones()
     run_cluster_script(UNREACHABLE_RADIO_SCRIPT).await;
 }
 
-/// journal/bug-retirement-misses-unreachable-radio.md
+/// journal/bugs/retirement-misses-unreachable-radio.md
 #[cfg(target_os = "linux")]
 #[tokio::test]
 #[should_panic(expected = "The previous keys, and the tokens that they signed, are no longer accepted")]

@@ -170,7 +170,7 @@ async fn clip_with_pins_of_several_kinds_counts_once_against_the_size_limit() ->
     Ok(())
 }
 
-/// journal/bug-stale-listing-serves-other-clip.md
+/// journal/bugs/stale-listing-serves-other-clip.md
 #[tokio::test]
 async fn unlisted_id_that_ends_with_an_extension_names_no_other_clip() -> Result<()> {
     let _permit = acquire_cluster_permit().await;
@@ -201,7 +201,7 @@ async fn unlisted_id_that_ends_with_an_extension_names_no_other_clip() -> Result
     Ok(())
 }
 
-/// journal/bug-gateway-stem-serves-other-clip.md
+/// journal/bugs/gateway-stem-serves-other-clip.md
 #[tokio::test]
 async fn taken_down_id_that_ends_with_an_extension_names_no_other_clip() -> Result<()> {
     let _permit = acquire_cluster_permit().await;
@@ -231,7 +231,7 @@ async fn taken_down_id_that_ends_with_an_extension_names_no_other_clip() -> Resu
     Ok(())
 }
 
-/// journal/bug-listed-url-404-after-segment.md
+/// journal/bugs/listed-url-404-after-segment.md
 #[tokio::test]
 async fn listed_url_of_a_segmented_clip_does_not_join_the_download_of_its_old_encoding() -> Result<()> {
     let _permit = acquire_cluster_permit().await;

@@ -1,4 +1,4 @@
-//! Damage in the temporary file of a completed clip (journal/bug-replay-serves-damaged-clip.md).
+//! Damage in the temporary file of a completed clip (journal/bugs/replay-serves-damaged-clip.md).
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;

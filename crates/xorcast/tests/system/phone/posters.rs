@@ -98,7 +98,7 @@ async fn concurrent_reads_fail_over_from_a_paused_replica_once() -> Result<()> {
     try_join_all(phones.iter().map(|phone| assert_posters_are_served(phone, POSTER_COUNT, 100))).await.map(drop)
 }
 
-/// journal/bug-damaged-poster-not-stored-again.md
+/// journal/bugs/damaged-poster-not-stored-again.md
 #[tokio::test]
 async fn fill_replaces_a_damaged_poster_of_the_right_length_within_a_full_quota() -> Result<()> {
     const POSTER_BYTES: usize = 50_000;

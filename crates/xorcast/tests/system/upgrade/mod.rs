@@ -163,14 +163,14 @@ async fn readiness_omits_a_revoked_phone_that_tries_to_reconnect() {
     assert_eq!(count_phones_after_revocation(false, script).await, 1);
 }
 
-/// journal/bug-readiness-counts-phone-revoked-after-upgrade.md
+/// journal/bugs/readiness-counts-phone-revoked-after-upgrade.md
 #[tokio::test]
 #[should_panic(expected = "known bug: readiness counts a revoked phone")]
 async fn readiness_omits_a_revoked_phone_that_stays_offline() {
     assert_eq!(count_phones_after_revocation(false, "").await, 1, "known bug: readiness counts a revoked phone");
 }
 
-/// journal/bug-readiness-counts-phone-revoked-after-upgrade.md
+/// journal/bugs/readiness-counts-phone-revoked-after-upgrade.md
 #[tokio::test]
 #[should_panic(expected = "known bug: readiness counts a phone that was revoked by ID")]
 async fn readiness_omits_an_offline_phone_that_was_revoked_by_id() {
@@ -178,7 +178,7 @@ async fn readiness_omits_an_offline_phone_that_was_revoked_by_id() {
     assert_eq!(phone_count, 1, "known bug: readiness counts a phone that was revoked by ID");
 }
 
-/// journal/bug-revoked-old-token-hides-phone.md
+/// journal/bugs/revoked-old-token-hides-phone.md
 #[tokio::test]
 async fn readiness_counts_an_offline_phone_after_the_revocation_of_its_unused_token() {
     let script = r#"
@@ -213,7 +213,7 @@ async fn rotation_renews_a_phone_token_from_before_the_upgrade() {
     assert!(is_token_renewed_after("").await);
 }
 
-/// journal/bug-rotation-renews-leaked-tokens.md
+/// journal/bugs/rotation-renews-leaked-tokens.md
 #[tokio::test]
 #[should_panic(expected = "known bug: a rotation renews a revoked issuer's phone token")]
 async fn rotation_renews_no_phone_token_of_a_revoked_issuer() {

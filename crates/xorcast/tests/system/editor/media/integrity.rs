@@ -432,7 +432,7 @@ async fn comparison_with_the_current_version_is_omitted_only_if_every_origin_lac
     editor.run_line("publish goal.mpg").await.map(drop)
 }
 
-/// journal/bug-lost-clip-not-replaceable.md
+/// journal/bugs/lost-clip-not-replaceable.md
 #[tokio::test]
 async fn only_an_unrelated_file_passes_the_comparison_while_no_origin_sends_the_current_version() -> Result<()> {
     let _permit = acquire_cluster_permit().await;
@@ -517,7 +517,7 @@ async fn piped_matroska_file_with_a_long_caption_is_a_low_rendition_unless_it_is
     Ok(())
 }
 
-/// journal/bug-cut-matroska-without-duration.md
+/// journal/bugs/cut-matroska-without-duration.md
 #[tokio::test]
 #[should_panic(expected = "known bug: a cut export replaces a complete version")]
 async fn new_matroska_export_without_a_duration_is_refused_if_cut_between_clusters() {

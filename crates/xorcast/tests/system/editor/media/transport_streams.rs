@@ -140,7 +140,7 @@ async fn low_rendition_may_include_the_gap_between_concatenated_recordings() -> 
     Ok(())
 }
 
-/// journal/bug-republish-strips-low-segments.md
+/// journal/bugs/republish-strips-low-segments.md
 #[tokio::test]
 async fn low_rendition_keeps_its_segments_if_its_stored_copy_is_purged_during_the_upload() -> Result<()> {
     let _permit = acquire_cluster_permit().await;

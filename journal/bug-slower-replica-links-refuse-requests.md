@@ -1,11 +1,0 @@
-# From a round trip of 400 ms between all replicas, requests are refused
-
-State: open
-
-The remainder of [the bug at 300 ms](bug-slow-replica-links-refuse-requests.md), which has the measurements: 2 to 8% are refused at 400 ms, and about a third at 500 ms.
-
-**Cause.** A command waits for the previous batch, and each batch takes up to 3.5 round trips, so some decisions exceed their 2.4 s. Above the lease of 575 ms, nothing commits.
-
-**Left to try.** Several batches in flight, and a lease that follows the measured round trip. openraft's lease is fixed at its start, and a longer one delays every election.
-
-**Test.** `slow_transfers::follower_commits_in_time_at_a_round_trip_above_the_lease` is expected to fail.

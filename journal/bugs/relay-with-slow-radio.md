@@ -1,0 +1,15 @@
+# Relays with slow transmitters make requests late
+
+State: open
+
+An independent model tester (core) limited the radio links of 12 idle sharers in a cell of 50 to 20 kbit/s each, on real processes, just after 36 phones had requested three new clips. In three runs, 9, 7 and 0 requests were late.
+
+**Probable cause.** These phones keep their leases. The planner keeps giving them origin pieces that they cannot broadcast in time, and counts on those that they hold.
+
+**Failed attempt.** A sender whose sampled order result was overdue got the [relay backoff](relay-without-origin.md). Two runs of the tester's script then had no late request, but 44 of 576 in the mock cells still were, against 120.
+
+An overdue result does not identify a slow transmitter. In the stored workload `two-stalls-801287`, all 59 were of suspended phones, whose backoff then outlasted their suspension.
+The different relays changed the later admissions, and 62 of 158 requests were served instead of 67, which is below the workload's floor of 40%. The mean over 200 seeds hardly changed (66.5 against 66.8, with a standard deviation of 3.2).
+The change was dropped. A fix needs a signal that separates the two cases, and must also stop counting on the pieces that such a relay holds.
+
+**Test.** `relays_with_slow_transmitters_make_no_request_late` (xorcast-planner) is expected to fail.
