@@ -1,0 +1,20 @@
+//! The log archive: an origin's copy of the coordinator's committed log.
+//!
+//! An archive pulls entries and snapshots from the leader, syncs them, and reports its position with its next request.
+//! It stores them as opaque bytes, and holds no vote. The replicas use it to confirm writes, to start while one of them is
+//! absent, and to detect lost writes; `xorcast restore` replays it. `xorcast-raft` has the rules.
+
+mod archive;
+mod database;
+mod generation;
+mod protocol;
+#[cfg(test)]
+mod tests;
+
+pub use archive::{Archive, ArchiveStorage, Change};
+pub use database::{list_abandoned_logs, read_log_file};
+pub use generation::Generation;
+pub use protocol::{
+    ArchiveRequest, ArchiveStatus, ArchivedLog, LogPosition, LogUpdate, PULL_HOLD_TIME, PullRequest, STALL_TIMEOUT,
+    Transport, decode_record, encode_record, fetch_log, fetch_status, raise_timeline,
+};

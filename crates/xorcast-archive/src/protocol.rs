@@ -1,0 +1,129 @@
+//! The messages between archives and replicas. They are CBOR with named fields, so later releases can add fields.
+
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::Generation;
+
+/// A replica with nothing to send answers a [`PullRequest`] after this time.
+pub const PULL_HOLD_TIME: Duration = Duration::from_secs(1);
+/// A [`Transport`] fails a request after this time without a received byte.
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Carries requests to the replicas or to the origins, which it addresses by index.
+pub trait Transport: Send + Sync + 'static {
+    fn count_servers(&self) -> usize;
+
+    fn send_request(&self, index: usize, request: Bytes) -> BoxFuture<'_, io::Result<Bytes>>;
+}
+
+/// The ID of a log entry. Within a generation, it identifies the whole log up to that entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogPosition {
+    pub term: u64,
+    pub leader: u64,
+    pub index: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ArchiveStatus {
+    pub generation: Generation,
+    /// The archive rejects the entries of a leader in an earlier timeline.
+    pub timeline: u64,
+    /// The last entry. An archive is empty until it has caught up once, and its other fields then have no meaning.
+    pub position: Option<LogPosition>,
+    pub snapshot_index: Option<u64>,
+}
+
+impl ArchiveStatus {
+    /// Returns the position, if the archive has the log of `generation`.
+    pub fn get_position_in(&self, generation: &Generation) -> Option<LogPosition> {
+        self.position.filter(|_| self.generation.id == generation.id)
+    }
+
+    /// Returns whether the archive has a log that `generation` neither continues nor has replaced.
+    pub fn conflicts_with(&self, generation: &Generation) -> bool {
+        self.position.is_some() && self.generation.id != generation.id && !generation.replaces(&self.generation)
+    }
+}
+
+/// From an archive to a replica. The response is an `Option<LogUpdate>`.
+#[derive(Serialize, Deserialize)]
+pub struct PullRequest {
+    pub origin_index: u8,
+    /// What the archive has synced.
+    pub status: ArchiveStatus,
+}
+
+/// The leader's log from the position of a [`PullRequest`] on. An archive stores all of it or nothing.
+#[derive(Serialize, Deserialize)]
+pub struct LogUpdate {
+    pub generation: Generation,
+    pub timeline: u64,
+    pub position: LogPosition,
+    /// A snapshot that is later than the archive's, and its index.
+    pub snapshot: Option<(u64, Bytes)>,
+    /// They follow the archive's position, or else `snapshot`.
+    pub entries: Vec<(u64, Bytes)>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ArchivedLog {
+    pub status: ArchiveStatus,
+    /// In the format of a backup.
+    pub snapshot: Option<Bytes>,
+    /// Consecutive entries with their indexes. They begin after the snapshot, or after the one before it.
+    pub entries: Vec<(u64, Bytes)>,
+}
+
+/// From a replica or a command to an archive.
+#[derive(Serialize, Deserialize)]
+pub enum ArchiveRequest {
+    GetStatus,
+    /// The response is the synced status. An archive without the log of `generation_id` changes nothing.
+    RaiseTimeline {
+        generation_id: u64,
+        timeline: u64,
+    },
+    ReadLog,
+}
+
+pub async fn fetch_status(origins: &dyn Transport, index: usize) -> io::Result<ArchiveStatus> {
+    call_server(origins, index, &ArchiveRequest::GetStatus).await
+}
+
+pub async fn raise_timeline(
+    origins: &dyn Transport,
+    index: usize,
+    generation_id: u64,
+    timeline: u64,
+) -> io::Result<ArchiveStatus> {
+    call_server(origins, index, &ArchiveRequest::RaiseTimeline { generation_id, timeline }).await
+}
+
+pub async fn fetch_log(origins: &dyn Transport, index: usize) -> io::Result<ArchivedLog> {
+    call_server(origins, index, &ArchiveRequest::ReadLog).await
+}
+
+pub(crate) async fn call_server<T: DeserializeOwned>(
+    servers: &dyn Transport,
+    index: usize,
+    request: &impl Serialize,
+) -> io::Result<T> {
+    decode_record(&servers.send_request(index, encode_record(request)).await?)
+}
+
+pub fn encode_record(record: &impl Serialize) -> Bytes {
+    minicbor_serde::to_vec(record).expect("records have no fallible serializer").into()
+}
+
+pub fn decode_record<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
+    minicbor_serde::from_slice(bytes).map_err(|cause| {
+        io::Error::new(io::ErrorKind::InvalidData, format!("malformed record of {} bytes: {cause}", bytes.len()))
+    })
+}
