@@ -112,6 +112,11 @@ impl<R: Read> CsvReader<R> {
         self
     }
 
+    /// Returns the normalized names of the header's columns.
+    pub fn list_columns(&self) -> impl Iterator<Item = &str> {
+        self.row.header.iter().filter(|name| !name.is_empty())
+    }
+
     /// Returns the next row, or `None` at the end of the input.
     pub fn read_row(&mut self) -> Result<Option<&Row>, CsvError> {
         let row = &mut self.row;

@@ -22,6 +22,6 @@ mod voter_latency;
 pub use authorization::{VerifiedFill, VerifiedRequest, verify_fill, verify_request};
 pub use bid::LeaseBid;
 pub use lease::{CAP_LEASE_DURATION, CAP_LEASE_RENEWAL_INTERVAL, CapSetting, LeaseRequest, LeaseVoter, Voter};
-pub use origin::{Origin, OriginConfig, OriginOutput, PhoneContact};
+pub use origin::{CONNECTION_WINDOW_BYTES, Origin, OriginConfig, OriginOutput, PhoneContact};
 pub use queue::{ConnectionId, MAX_FETCHES_PER_CONNECTION, MAX_QUEUED_FETCHES};
 pub use source::{ClipPieces, DamagedPiece, MemoryClip, MemorySource, PieceSource};

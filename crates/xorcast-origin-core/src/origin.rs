@@ -18,6 +18,8 @@ use crate::redirect::Redirector;
 use crate::transfer::{KEEPALIVE_BYTES, MAX_READ_BYTES, Transfer, count_wire_bytes};
 use crate::{ClipPieces, ConnectionId, LeaseRequest, PieceSource, VerifiedFill, VerifiedRequest, Voter};
 
+/// A phone that does not read takes this much of the cap, plus its socket buffers, before others are served instead.
+pub const CONNECTION_WINDOW_BYTES: u64 = 1 << 20;
 /// A chunk holds at most this many bytes, unless one piece is larger.
 const MAX_CHUNK_BYTES: u64 = 256 * 1024;
 /// A chunk takes at most this much of the cap's time, unless one piece is larger.

@@ -11,8 +11,8 @@ use tokio::time::Instant;
 use xorcast_net::{Address, BulkGroup, ConnectionClass, ConnectionHandle, get_timestamp, sleep_until};
 use xorcast_origin_client::protocol::send_request;
 use xorcast_origin_core::{
-    CAP_LEASE_DURATION, CAP_LEASE_RENEWAL_INTERVAL, ConnectionId, LeaseRequest, Origin, OriginConfig, OriginOutput,
-    PhoneContact, VerifiedFill, VerifiedRequest, Voter,
+    CAP_LEASE_DURATION, CAP_LEASE_RENEWAL_INTERVAL, CONNECTION_WINDOW_BYTES, ConnectionId, LeaseRequest, Origin,
+    OriginConfig, OriginOutput, PhoneContact, VerifiedFill, VerifiedRequest, Voter,
 };
 use xorcast_proto::{FetchRejection, OriginResponse, Priority, Timestamp};
 
@@ -28,8 +28,6 @@ const LEASE_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// Per voter. It sustains the renewal interval at every round trip that is shorter than a vote.
 const MAX_PENDING_LEASE_REQUESTS: usize =
     (CAP_LEASE_DURATION.as_millis() / CAP_LEASE_RENEWAL_INTERVAL.as_millis()) as usize;
-/// A phone that does not read takes this much of the cap, plus its socket buffers, before others are served instead.
-const CONNECTION_WINDOW_BYTES: u64 = 1 << 20;
 /// A connection with this many unwritten messages is closed.
 const MAX_QUEUED_OUTPUTS: usize = 32_768;
 /// With this many commands waiting, connections stop reading.

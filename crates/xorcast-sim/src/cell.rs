@@ -214,9 +214,10 @@ impl<'a> Cell<'a> {
                     });
                 }
             }
+            let time = now + context.get_delay(phone_id);
             match node {
-                Some(_) => mailbox.push(now + context.network_delay, message),
-                None => outbox.push((now + context.network_delay, message)),
+                Some(_) => mailbox.push(time, message),
+                None => outbox.push((time, message)),
             }
         }
     }

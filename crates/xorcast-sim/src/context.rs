@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use xorcast_coding::{SigningKey, VerifyingKey, hash_bytes};
-use xorcast_proto::{Geometry, Timestamp, VenueParameters};
+use xorcast_proto::{Geometry, PhoneId, Timestamp, VenueParameters};
 use xorcast_workload::{EventKind, Workload};
 
 use crate::SimulationOptions;
@@ -28,8 +29,12 @@ pub(crate) struct Context<'a> {
     /// Has the nominal geometry.
     pub parameters: VenueParameters,
     pub payload_geometry: Geometry,
-    /// One-way delay between a phone and a server.
+    /// One-way delay between an origin and a replica, and between a server and a phone without `link_rtt_ms`.
     pub network_delay: Duration,
+    /// The one-way delays of the other phones.
+    link_delays: FxHashMap<PhoneId, Duration>,
+    /// The least of all these delays.
+    pub min_delay: Duration,
     pub coordinator_key: SigningKey,
     pub coordinator_public_key: VerifyingKey,
     pub origin_public_key: Arc<VerifyingKey>,
@@ -45,17 +50,28 @@ impl<'a> Context<'a> {
         let payload_geometry = Geometry { symbol_bytes, ..parameters.geometry };
         let (coordinator_key, origin_key) =
             (SigningKey::from_secret_bytes([1; 32]), SigningKey::from_secret_bytes([2; 32]));
+        let network_delay = (parameters.control_rtt() / 2).max(MIN_NETWORK_DELAY);
+        let to_delay = |rtt_ms: f64| Duration::from_secs_f64(rtt_ms / 2000.0).max(MIN_NETWORK_DELAY);
+        let link_delays: FxHashMap<_, _> =
+            workload.phones.iter().filter_map(|phone| Some((phone.id, to_delay(phone.link_rtt_ms?)))).collect();
         Self {
             workload,
             options,
             payload_geometry,
-            network_delay: (parameters.control_rtt() / 2).max(MIN_NETWORK_DELAY),
+            network_delay,
+            min_delay: link_delays.values().copied().fold(network_delay, Duration::min),
+            link_delays,
             coordinator_public_key: coordinator_key.verifying_key(),
             coordinator_key,
             origin_public_key: Arc::new(origin_key.verifying_key()),
             library: Arc::new(Library::new(workload, parameters.geometry, payload_geometry, &origin_key)),
             parameters,
         }
+    }
+
+    /// Returns the one-way delay between `phone` and a server.
+    pub fn get_delay(&self, phone: PhoneId) -> Duration {
+        self.link_delays.get(&phone).copied().unwrap_or(self.network_delay)
     }
 
     /// Returns the random stream of the node with `index` among those named `kind`.

@@ -274,9 +274,9 @@ impl<'a> Coordinator<'a> {
                 Output::Heartbeat { .. } if self.view.statuses[usize::from(replica.0)].is_outbound_blocked => continue,
                 Output::Heartbeat { .. } => SERVER_DELAY,
                 Output::Optimize(_) => OPTIMIZER_DELAY,
-                Output::Phone { message, .. } => {
+                Output::Phone { phone, message } => {
                     self.counters.add_control_message(message);
-                    self.context.network_delay
+                    self.context.get_delay(*phone)
                 }
                 _ => Duration::ZERO,
             };

@@ -1,6 +1,6 @@
 //! Runs a whole venue in virtual time, on the product's own state machines.
 //!
-//! Time advances in windows no longer than the control network's one-way delay. No message can cross that network
+//! Time advances in windows no longer than the control network's least one-way delay. No message can cross that network
 //! within one window, so the cells and the origins run each window in parallel and exchange messages between windows,
 //! in a fixed order. The results therefore depend only on the workload, not on the thread count.
 //!
@@ -11,6 +11,7 @@
 mod cell;
 mod context;
 mod coordinator;
+mod downlinks;
 mod interface;
 mod library;
 mod message;
@@ -59,8 +60,12 @@ pub fn simulate_schedule(options: &GeneratorOptions) -> Result<Report, Simulatio
 }
 
 /// A schedule beyond the envelope may make requests late, and delay a publication until 10 s after a majority returns.
+/// In any schedule, a request may be late if it lost its radio on a link that could not carry the remainder.
 pub fn has_schedule_failed(report: &Report, is_inside_envelope: bool) -> bool {
-    let is_permitted = |rule| !is_inside_envelope && matches!(rule, "late" | "publish_delayed_by_quorum_loss");
+    let is_permitted = |rule| match rule {
+        "late" => !is_inside_envelope || report.are_late_requests_on_slow_links(),
+        rule => !is_inside_envelope && rule == "publish_delayed_by_quorum_loss",
+    };
     let mut violations = report.verdicts.iter().flat_map(|verdict| &verdict.violations);
     violations.any(|violation| !is_permitted(violation.rule.as_str()))
 }

@@ -1,17 +1,20 @@
 //! The origin processes, and the replicas' part in their cap lease.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use xorcast_control::{ORIGIN_REPORT_INTERVAL, OriginReport, ReplicaInput};
 use xorcast_origin_core::{
-    ConnectionId, LeaseRequest, LeaseVoter, MemorySource, Origin, OriginConfig, OriginOutput, Voter,
+    CONNECTION_WINDOW_BYTES, ConnectionId, LeaseRequest, LeaseVoter, MemorySource, Origin, OriginConfig, OriginOutput,
+    Voter,
 };
 use xorcast_proto::timing::ORIGIN_TIMEOUT;
-use xorcast_proto::{ContentId, FetchId, OriginResponse, ReplicaIndex, Timestamp};
+use xorcast_proto::{ContentId, FetchId, OriginResponse, ReplicaIndex, Timestamp, to_bytes_per_second};
 
 use crate::context::{Context, SERVER_DELAY, to_seconds};
+use crate::downlinks::Downlinks;
 use crate::message::{
     Mailbox, Message, OriginInput, Outbox, PhoneInput, ProcessInput, ReplicaMessage, ReplicaStatus, find_next_time,
 };
@@ -19,8 +22,22 @@ use crate::message::{
 /// Distinguishes a process's connection for fills from its connection for fetches.
 const FILL_FLAG: u64 = 1;
 
+/// A phone's client adds a keepalive for each TLS record of a longer response.
+const TLS_RECORD_BYTES: u64 = 16_384;
+
 pub(crate) fn build_connection_id(phone_index: usize, start_count: u32) -> ConnectionId {
     ConnectionId((phone_index as u64) << 32 | u64::from(start_count) << 1)
+}
+
+fn get_phone_index(connection: ConnectionId) -> usize {
+    (connection.0 >> 32) as usize
+}
+
+/// What an origin has written to a connection.
+struct Transmission {
+    byte_count: u64,
+    /// What the phone gets with the last byte, and the earliest time of that. A part of a fill has none.
+    input: Option<(Timestamp, ProcessInput)>,
 }
 
 struct OpenFill {
@@ -45,6 +62,11 @@ pub(crate) struct Origins<'a> {
     fetch_contents: FxHashMap<(ConnectionId, FetchId), (ContentId, bool)>,
     next_report_at: Timestamp,
     open_fills: BTreeMap<(u8, ConnectionId), OpenFill>,
+    downlinks: Downlinks<(u8, ConnectionId), Transmission>,
+    /// Whether any phone has `link_mbit_s`. Otherwise no connection's window can fill.
+    has_flow_control: bool,
+    /// The bytes that have left their link, and that their origin has yet to learn of.
+    flushes: VecDeque<((u8, ConnectionId), u64)>,
 }
 
 impl<'a> Origins<'a> {
@@ -63,6 +85,9 @@ impl<'a> Origins<'a> {
             fetch_contents: FxHashMap::default(),
             next_report_at: now,
             open_fills: BTreeMap::new(),
+            downlinks: Downlinks::new(),
+            has_flow_control: context.workload.phones.iter().any(|phone| phone.link_mbit_s.is_some()),
+            flushes: VecDeque::new(),
         };
         origins.start_processes(now);
         origins
@@ -74,12 +99,13 @@ impl<'a> Origins<'a> {
         let mut source = MemorySource::default();
         library.versions.iter().for_each(|version| source.insert_clip(version.pieces.clone()));
         for (process, index) in self.processes.iter_mut().zip(0..) {
-            let config = OriginConfig::new(
+            let mut config = OriginConfig::new(
                 parameters,
                 index,
                 workload.scenario.origin_count,
                 workload.scenario.coordinator_count,
             );
+            config.connection_window_bytes = self.has_flow_control.then_some(CONNECTION_WINDOW_BYTES);
             process.get_or_insert_with(|| Origin::new(now, config, source.clone()));
         }
     }
@@ -87,7 +113,7 @@ impl<'a> Origins<'a> {
     pub fn crash_process(&mut self, now: Timestamp, origin: u8) {
         self.processes[usize::from(origin)] = None;
         let keys: Vec<_> = self.open_fills.keys().copied().filter(|&(other, _)| other == origin).collect();
-        keys.into_iter().for_each(|key| self.finish_fill(now + ORIGIN_TIMEOUT, key));
+        keys.into_iter().for_each(|key| self.finish_fill(now, ORIGIN_TIMEOUT, key));
     }
 
     pub fn run_window(&mut self, window: &Range<Timestamp>, statuses: &[ReplicaStatus]) {
@@ -103,7 +129,8 @@ impl<'a> Origins<'a> {
         let (mut earliest, mut outputs) = (window.start, Vec::new());
         loop {
             let timeouts = self.processes.iter().flatten().map(Origin::next_timeout);
-            let Some(now) = find_next_time(timeouts.chain([self.mailbox.get_next_time()]), earliest, window.end) else {
+            let arrivals = [self.mailbox.get_next_time(), self.downlinks.get_next_time()];
+            let Some(now) = find_next_time(timeouts.chain(arrivals), earliest, window.end) else {
                 return;
             };
             while let Some(Message::Origin(origin, input)) = self.mailbox.pop(now) {
@@ -116,6 +143,15 @@ impl<'a> Origins<'a> {
                 {
                     process.handle_timeout(now, &mut outputs);
                     self.send_outputs(now, origin as u8, statuses, &mut outputs);
+                }
+            }
+            while let Some((key, transmission)) = self.downlinks.pop(now) {
+                self.finish_transmission(now, key, transmission);
+            }
+            while let Some(((origin, connection), byte_count)) = self.flushes.pop_front() {
+                if let Some(process) = &mut self.processes[usize::from(origin)] {
+                    process.handle_flush(now, connection, byte_count, &mut outputs);
+                    self.send_outputs(now, origin, statuses, &mut outputs);
                 }
             }
             earliest = Timestamp(now.0 + 1);
@@ -149,7 +185,7 @@ impl<'a> Origins<'a> {
                     .insert((origin, connection), OpenFill { piece_count, unsent_bytes: header_bytes + byte_count });
                 match process {
                     Some(process) => process.handle_fill(now, connection, fill, byte_count, header_bytes, outputs),
-                    None => self.finish_fill(now + ORIGIN_TIMEOUT, (origin, connection)),
+                    None => self.finish_fill(now, ORIGIN_TIMEOUT, (origin, connection)),
                 }
             }
             (_, None) => {}
@@ -180,9 +216,10 @@ impl<'a> Origins<'a> {
                 *self.bytes_by_second.entry(to_seconds(now).floor() as i64).or_default() += charged_bytes;
             }
             match output {
-                OriginOutput::Send { connection, response, .. } if connection.0 & FILL_FLAG != 0 => {
+                OriginOutput::Send { connection, response, charged_bytes } if connection.0 & FILL_FLAG != 0 => {
+                    self.transmit_bytes(now, (origin, connection), charged_bytes, None);
                     if matches!(response, OriginResponse::Rejected { .. }) {
-                        self.finish_fill(now, (origin, connection));
+                        self.finish_fill(now, Duration::ZERO, (origin, connection));
                     }
                 }
                 OriginOutput::Send { connection, response, charged_bytes } => {
@@ -193,15 +230,16 @@ impl<'a> Origins<'a> {
                         *self.bytes_by_content.entry(self.fetch_contents[&(connection, id)]).or_default() +=
                             charged_bytes;
                     }
-                    self.send_to_phone(now, connection, ProcessInput::Origin(origin, response));
+                    self.transmit_response(now, (origin, connection), charged_bytes, response);
                 }
                 OriginOutput::SendFill { connection, byte_count, charged_bytes } => {
                     self.fill_bytes += charged_bytes;
+                    self.transmit_bytes(now, (origin, connection), charged_bytes, None);
                     let fill =
                         self.open_fills.get_mut(&(origin, connection)).expect("the origin sends only open fills");
                     fill.unsent_bytes -= byte_count;
                     if fill.unsent_bytes == 0 {
-                        self.finish_fill(now, (origin, connection));
+                        self.finish_fill(now, Duration::ZERO, (origin, connection));
                     }
                 }
                 OriginOutput::RequestLease { voter: Voter::Origin(voter), request } => {
@@ -225,20 +263,51 @@ impl<'a> Origins<'a> {
     }
 
     /// The fill has failed if it has unsent bytes; the phone then keeps the pieces that have arrived.
-    fn finish_fill(&mut self, now: Timestamp, key @ (_, connection): (u8, ConnectionId)) {
+    /// It notices the end no earlier than after `delay`.
+    fn finish_fill(&mut self, now: Timestamp, delay: Duration, key: (u8, ConnectionId)) {
         let Some(fill) = self.open_fills.remove(&key) else { return };
         let missing_count = fill.unsent_bytes.div_ceil(self.context.parameters.geometry.piece_bytes()) as u32;
         let (piece_count, has_failed) = (fill.piece_count.saturating_sub(missing_count), missing_count > 0);
-        self.send_to_phone(
-            now,
-            ConnectionId(connection.0 & !FILL_FLAG),
-            ProcessInput::FillEnded { piece_count, has_failed },
-        );
+        self.transmit_bytes(now, key, 0, Some((now + delay, ProcessInput::FillEnded { piece_count, has_failed })));
     }
 
-    fn send_to_phone(&mut self, now: Timestamp, connection: ConnectionId, input: ProcessInput) {
-        let phone = self.context.workload.phones[(connection.0 >> 32) as usize].id;
-        self.outbox
-            .push((now + self.context.network_delay, Message::Phone(phone, PhoneInput::Process(connection, input))));
+    fn transmit_response(
+        &mut self,
+        now: Timestamp,
+        key: (u8, ConnectionId),
+        mut byte_count: u64,
+        response: OriginResponse,
+    ) {
+        let has_rate = self.context.workload.phones[get_phone_index(key.1)].link_mbit_s.is_some();
+        while has_rate && byte_count > TLS_RECORD_BYTES {
+            let keepalive = ProcessInput::Origin(key.0, OriginResponse::Keepalive);
+            self.transmit_bytes(now, key, TLS_RECORD_BYTES, Some((now, keepalive)));
+            byte_count -= TLS_RECORD_BYTES;
+        }
+        self.transmit_bytes(now, key, byte_count, Some((now, ProcessInput::Origin(key.0, response))));
+    }
+
+    fn transmit_bytes(
+        &mut self,
+        now: Timestamp,
+        key: (u8, ConnectionId),
+        byte_count: u64,
+        input: Option<(Timestamp, ProcessInput)>,
+    ) {
+        let (phone, transmission) = (get_phone_index(key.1), Transmission { byte_count, input });
+        match self.context.workload.phones[phone].link_mbit_s {
+            Some(mbit_s) => self.downlinks.push(now, phone, to_bytes_per_second(mbit_s), key, byte_count, transmission),
+            None => self.finish_transmission(now, key, transmission),
+        }
+    }
+
+    fn finish_transmission(&mut self, now: Timestamp, key: (u8, ConnectionId), transmission: Transmission) {
+        if self.has_flow_control && transmission.byte_count > 0 {
+            self.flushes.push_back((key, transmission.byte_count));
+        }
+        let Some((earliest, input)) = transmission.input else { return };
+        let phone = self.context.workload.phones[get_phone_index(key.1)].id;
+        let input = PhoneInput::Process(ConnectionId(key.1.0 & !FILL_FLAG), input);
+        self.outbox.push((now.max(earliest) + self.context.get_delay(phone), Message::Phone(phone, input)));
     }
 }

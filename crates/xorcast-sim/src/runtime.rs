@@ -46,9 +46,9 @@ pub(crate) struct Records {
 }
 
 impl Runtime<'_> {
-    /// Sends `control_outputs`, which a session of `replica` has pushed, over the control network.
-    pub fn send_session_outputs(&mut self, now: Timestamp, replica: ReplicaIndex) {
-        let time = now + self.context.network_delay;
+    /// Sends `control_outputs`, which the session of `phone` at `replica` has pushed, over the control network.
+    pub fn send_session_outputs(&mut self, now: Timestamp, phone: PhoneId, replica: ReplicaIndex) {
+        let time = now + self.context.get_delay(phone);
         for output in self.control_outputs.drain(..) {
             match Message::from_output(replica, output) {
                 message @ Message::Controller(cell, ..) if cell == self.cell => self.mailbox.push(time, message),
@@ -57,7 +57,7 @@ impl Runtime<'_> {
         }
     }
 
-    pub fn send_to_origin(&mut self, now: Timestamp, origin: u8, input: OriginInput) {
-        self.outbox.push((now + self.context.network_delay, Message::Origin(origin, Box::new(input))));
+    pub fn send_to_origin(&mut self, now: Timestamp, phone: PhoneId, origin: u8, input: OriginInput) {
+        self.outbox.push((now + self.context.get_delay(phone), Message::Origin(origin, Box::new(input))));
     }
 }

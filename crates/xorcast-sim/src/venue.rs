@@ -163,7 +163,7 @@ impl<'a> Venue<'a> {
     }
 
     pub fn run_window(&mut self) -> Result<(), SimulationError> {
-        let window = self.now..self.now + self.context.network_delay.min(MAX_WINDOW);
+        let window = self.now..self.now + self.context.min_delay.min(MAX_WINDOW);
         std::mem::take(&mut self.deferred_events).into_iter().for_each(|kind| self.apply_deferred_event(kind));
         self.dispatch_events(window.end);
         self.dispatch_warm_up_changes(&window);

@@ -12,6 +12,9 @@ use crate::{Outcome, Workload};
 /// The longest startup time that counts for `started_share`.
 const STARTUP_TARGET_S: f64 = 1.0;
 
+/// The `low_rtt_` figures count only the phones whose round trip is below this.
+const LOW_RTT_S: f64 = 0.1;
+
 /// Shares of requests leave out the abandoned ones: those that the workload cancels or interrupts before the deadline.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Figures {
@@ -35,6 +38,10 @@ pub struct Figures {
     pub startup_p50_s: f64,
     pub startup_p99_s: f64,
     pub startup_max_s: f64,
+    pub low_rtt_request_count: u64,
+    pub low_rtt_served_share: f64,
+    pub low_rtt_played_share: f64,
+    pub low_rtt_startup_p99_s: f64,
     pub seek_count: u64,
     pub seek_p50_s: f64,
     pub seek_p99_s: f64,
@@ -79,8 +86,9 @@ impl Figures {
             sum_source(|bytes| bytes.xor),
             sum_source(|bytes| bytes.plain),
         ];
-        let mut startups: Vec<_> = counted.iter().filter_map(|summary| summary.startup_s).collect();
-        startups.sort_by(f64::total_cmp);
+        let mut low_rtt = counted.clone();
+        low_rtt.retain(|summary| workload.get_round_trip_s(summary.phone) < LOW_RTT_S);
+        let (startups, low_rtt_startups) = (list_startup_times(&counted), list_startup_times(&low_rtt));
         let started_count = startups.partition_point(|&startup_s| startup_s <= STARTUP_TARGET_S);
         let latencies = list_delays(summaries, Outcome::Completed, |summary| summary.record.finished_at_s);
         let refusal_delays = list_delays(summaries, Outcome::Refused, |summary| summary.record.decided_at_s);
@@ -105,6 +113,10 @@ impl Figures {
             startup_p50_s: get_quantile(&startups, 0.5),
             startup_p99_s: get_quantile(&startups, 0.99),
             startup_max_s: get_quantile(&startups, 1.0),
+            low_rtt_request_count: low_rtt.len() as u64,
+            low_rtt_served_share: compute_served_share(&low_rtt),
+            low_rtt_played_share: compute_share(low_rtt_startups.len() as f64, low_rtt.len() as f64),
+            low_rtt_startup_p99_s: get_quantile(&low_rtt_startups, 0.99),
             latency_p50_s: get_quantile(&latencies, 0.5),
             latency_p99_s: get_quantile(&latencies, 0.99),
             latency_max_s: get_quantile(&latencies, 1.0),
@@ -128,6 +140,13 @@ fn compute_share(part: f64, total: f64) -> f64 {
 
 fn compute_served_share(summaries: &[&RequestSummary]) -> f64 {
     compute_share(summaries.iter().filter(|summary| summary.is_served()).count() as f64, summaries.len() as f64)
+}
+
+/// Returns the sorted startup times of the played requests.
+fn list_startup_times(summaries: &[&RequestSummary]) -> Vec<f64> {
+    let mut startups: Vec<_> = summaries.iter().filter_map(|summary| summary.startup_s).collect();
+    startups.sort_by(f64::total_cmp);
+    startups
 }
 
 /// Returns the sorted delays from the request to `get_time_s`, for the requests with `outcome`.

@@ -24,7 +24,9 @@ pub use error::WorkloadError;
 pub use event::{Event, EventKind, PartitionDirection, ReplicaTarget};
 pub use figures::Figures;
 pub use fill_setting::FillSetting;
-pub use generator::{ArrivalShape, Fault, FaultKind, GeneratorOptions, HighlightWeight, Preset, generate_workload};
+pub use generator::{
+    ArrivalShape, BackgroundState, Fault, FaultKind, GeneratorOptions, HighlightWeight, Preset, generate_workload,
+};
 pub use phone_labels::{ParsedPhoneId, PhoneLabel, PhoneLabels};
 pub use records::*;
 pub use report::{Report, check_results, write_report};

@@ -65,6 +65,11 @@ impl Report {
         self.verdicts.iter().find_map(|verdict| verdict.envelope_excess.as_deref())
     }
 
+    /// Returns whether each late request lost its radio, on a link that could not carry the remainder.
+    pub fn are_late_requests_on_slow_links(&self) -> bool {
+        self.count_violations(Promise::Deadline) == self.verdicts[Promise::Deadline as usize].slow_link_count
+    }
+
     pub fn count_violations(&self, promise: Promise) -> u64 {
         let verdicts = self.verdicts.iter().filter(|verdict| verdict.promise == promise);
         verdicts.flat_map(|verdict| &verdict.violations).map(|violation| violation.count).sum()
@@ -127,6 +132,14 @@ impl fmt::Display for Report {
             ("Startup time", format_quantiles(figures.startup_p50_s, figures.startup_p99_s, figures.startup_max_s)),
             ("Wait", format_quantiles(figures.latency_p50_s, figures.latency_p99_s, figures.latency_max_s)),
         ];
+        if (1..*request_count).contains(&figures.low_rtt_request_count) {
+            let [served, played] = [figures.low_rtt_served_share, figures.low_rtt_played_share].map(format_share);
+            let startup_s = figures.low_rtt_startup_p99_s;
+            lines.push((
+                "Round trip below 100 ms",
+                format!("{served} served, {played} played, startup p99 {startup_s:.2} s"),
+            ));
+        }
         if figures.seek_count > 0 {
             let waits = format_quantiles(figures.seek_p50_s, figures.seek_p99_s, figures.seek_max_s);
             lines.push(("Wait after a seek", format!("{waits} ({} seeks)", figures.seek_count)));
@@ -144,6 +157,12 @@ impl fmt::Display for Report {
             write!(formatter, "\n{:<48}{status}", verdict.promise.get_description())?;
             for violation in &verdict.violations {
                 write!(formatter, "\n     {violation}")?;
+            }
+            if let count @ 1.. = verdict.slow_link_count {
+                write!(
+                    formatter,
+                    "\n     {count} of them lost their radio, on a link that could not carry the remainder"
+                )?;
             }
             if let Some(excess) = &verdict.envelope_excess {
                 write!(formatter, "\n     outside the envelope: {excess}")?;

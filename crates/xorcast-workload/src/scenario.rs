@@ -13,6 +13,8 @@ pub(crate) const MAX_MBIT_S: f64 = 1e9;
 
 /// Limits on a decoding rate, in MB/s.
 pub(crate) const DECODE_MB_S_RANGE: (f64, f64) = (0.001, 1e9);
+pub(crate) const LINK_MBIT_S_RANGE: (f64, f64) = (0.001, MAX_MBIT_S);
+pub(crate) const LINK_RTT_MS_RANGE: (f64, f64) = (0.0, 60_000.0);
 pub(crate) const DEFAULT_CLIP_MBIT_S: f64 = 20.0;
 pub(crate) const DEFAULT_SEGMENTED_DELIVERY: bool = true;
 

@@ -51,6 +51,10 @@ pub struct Phone {
     pub is_sharing: bool,
     /// Replaces the scenario's `decode_mb_s`.
     pub decode_mb_s: Option<f64>,
+    /// The highest rate from the origins; `None` for no limit. Only the modelled network may read the two link fields.
+    pub link_mbit_s: Option<f64>,
+    /// Replaces the scenario's `control_rtt_ms`.
+    pub link_rtt_ms: Option<f64>,
 }
 
 impl Workload {
@@ -64,6 +68,7 @@ impl Workload {
         self.phones.iter_mut().for_each(|phone| phone.storage_bytes /= scale);
         let decode_rates = self.phones.iter_mut().map(|phone| &mut phone.decode_mb_s);
         decode_rates.chain([&mut self.scenario.decode_mb_s]).flatten().for_each(|mb_s| *mb_s /= scale as f64);
+        self.phones.iter_mut().flat_map(|phone| &mut phone.link_mbit_s).for_each(|mbit_s| *mbit_s /= scale as f64);
         for event in &mut self.events {
             if let EventKind::BusRate { mbit_s, .. } = &mut event.kind {
                 *mbit_s /= scale as f64;
@@ -94,6 +99,11 @@ impl Workload {
             geometry: self.choose_geometry(),
             ..scenario.build_parameters()
         }
+    }
+
+    /// Returns the round trip between the servers and the phone with index `phone`.
+    pub fn get_round_trip_s(&self, phone: usize) -> f64 {
+        self.phones[phone].link_rtt_ms.unwrap_or(self.scenario.control_rtt_ms) / 1000.0
     }
 
     /// Returns the earliest of 0, the warm-up's start, and the first event or publication. Uncapped placement ends by then.

@@ -27,6 +27,9 @@ use crate::runtime::Runtime;
 /// A phone repeats a failed connection attempt within this time.
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
 
+/// TCP, TLS and authentication take one round trip each.
+const HANDSHAKE_ROUND_TRIPS: u32 = 3;
+
 pub(crate) struct PhoneNode {
     pub id: PhoneId,
     /// Index into the workload's phones.
@@ -125,9 +128,8 @@ impl PhoneNode {
         }
     }
 
-    /// TCP, TLS and authentication take one round trip each.
     fn schedule_connection(&self, start: Timestamp, replica: ReplicaIndex, runtime: &mut Runtime) {
-        let time = start + 6 * runtime.context.network_delay;
+        let time = start + 2 * HANDSHAKE_ROUND_TRIPS * runtime.context.get_delay(self.id);
         runtime.mailbox.push(time, Message::Phone(self.id, PhoneInput::Connect(replica)));
     }
 

@@ -284,6 +284,7 @@ impl PhoneNode {
         match fill {
             Some(fill) => runtime.send_to_origin(
                 now,
+                self.id,
                 self.placement.fill_origin,
                 OriginInput::Fill { connection, fill, piece_count, header_bytes },
             ),

@@ -1,5 +1,6 @@
 //! The driver of a phone's delivery state machine. A crash drops the [`Process`].
 
+use std::ops::Range;
 use std::time::Duration;
 
 use xorcast_control::Session;
@@ -12,7 +13,7 @@ use xorcast_proto::{
 };
 use xorcast_radio::{RadioCommand, RadioEvent};
 
-use super::PhoneNode;
+use super::{HANDSHAKE_ROUND_TRIPS, PhoneNode};
 use crate::SimulationError;
 use crate::context::{Context, to_seconds};
 use crate::message::{Message, OriginInput, PhoneInput, ProcessInput};
@@ -20,6 +21,8 @@ use crate::origins::build_connection_id;
 use crate::runtime::Runtime;
 
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
+/// A phone closes its connection to an origin after this long without a byte.
+const ORIGIN_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(super) struct Process {
     pub(super) phone: Phone,
@@ -27,6 +30,8 @@ pub(super) struct Process {
     /// so the result is the same, and the session follows the phone from cell to cell.
     pub sessions: Vec<Option<Session>>,
     pub connection: ConnectionId,
+    /// For each origin, the times from the end of the last handshake to the end of that connection.
+    origin_connections: Vec<Range<Timestamp>>,
     decode_mb_s: f64,
     /// Jobs run one at a time, in order.
     last_job_end: Timestamp,
@@ -55,6 +60,7 @@ impl Process {
             phone: Phone::new(config, node.placement.cache.clone()),
             sessions: vec![None; scenario.coordinator_count.into()],
             connection: build_connection_id(node.index, node.start_count),
+            origin_connections: vec![Range::default(); scenario.origin_count.into()],
             decode_mb_s,
             last_job_end: Timestamp::default(),
         }
@@ -119,7 +125,7 @@ impl PhoneNode {
         let Some(process) = &mut self.process else { return };
         let session = Session::open(&runtime.context.parameters, self.id, now.0, &mut runtime.control_outputs);
         process.sessions[usize::from(replica.0)] = Some(session);
-        runtime.send_session_outputs(now, replica);
+        runtime.send_session_outputs(now, self.id, replica);
         self.call_phone(now, runtime, |phone, outputs| phone.handle_replica_connected(now, replica, outputs));
         self.placement.machine.set_replica_connected(replica, true);
         self.poll_placement(now, runtime);
@@ -158,6 +164,8 @@ impl PhoneNode {
         let outputs = &mut runtime.phone_outputs;
         match input {
             ProcessInput::Origin(origin, response) => {
+                let end = &mut process.origin_connections[usize::from(origin)].end;
+                *end = (*end).max(now + ORIGIN_IDLE_TIMEOUT);
                 process.phone.handle_origin_response(now, origin.into(), response, outputs)
             }
             ProcessInput::JobEnded(result) => process.phone.handle_job_result(now, *result, outputs),
@@ -226,12 +234,12 @@ impl PhoneNode {
                 cause,
             });
         }
-        runtime.send_session_outputs(now, replica);
+        runtime.send_session_outputs(now, self.id, replica);
     }
 
     /// Verifies the signature here, because the cells have more threads than the origins.
     fn send_fetch(
-        &self,
+        &mut self,
         now: Timestamp,
         origin: u8,
         connection: ConnectionId,
@@ -251,7 +259,20 @@ impl PhoneNode {
             fetch = Some((*id, authorization.get_content(), is_fill));
         }
         let request = verify_request(&runtime.context.coordinator_public_key, self.id, request);
-        runtime.send_to_origin(now, origin, OriginInput::Request { connection, request, fetch });
+        let sent_at = self.connect_to_origin(now, origin, runtime.context);
+        runtime.send_to_origin(sent_at, self.id, origin, OriginInput::Request { connection, request, fetch });
+    }
+
+    /// Returns the time at which a request can leave. Only a phone with `link_rtt_ms` waits for a handshake.
+    fn connect_to_origin(&mut self, now: Timestamp, origin: u8, context: &Context) -> Timestamp {
+        let has_link = context.workload.phones[self.index].link_rtt_ms.is_some();
+        let Some(process) = self.process.as_mut().filter(|_| has_link) else { return now };
+        let lifetime = &mut process.origin_connections[usize::from(origin)];
+        if lifetime.end <= now {
+            let start = now + 2 * HANDSHAKE_ROUND_TRIPS * context.get_delay(self.id);
+            *lifetime = start..start + ORIGIN_IDLE_TIMEOUT;
+        }
+        lifetime.start.max(now)
     }
 
     fn run_job(&mut self, now: Timestamp, connection: ConnectionId, job: Job, runtime: &mut Runtime) {

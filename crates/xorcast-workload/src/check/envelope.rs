@@ -69,6 +69,10 @@ impl CellState {
         (share * self.phone_count as f64) as usize
     }
 
+    fn has_lost_radio(&self) -> bool {
+        self.is_slow || self.is_lossy || self.sharer_count == 0
+    }
+
     fn has_failed(&self, min_sharer_share: f64) -> bool {
         self.is_slow || self.is_lossy || self.sharer_count < self.count_phones(min_sharer_share)
     }
@@ -257,17 +261,25 @@ pub(super) struct ExcessHistory {
     venue: Timeline<Option<(f64, Excess)>>,
     /// The opt-outs and crashes that leave each cell with too few sharers.
     sharer_losses: Vec<Vec<(f64, Excess)>>,
+    /// Whether each cell has lost part of its radio, or all of its sharers.
+    radio_losses: Vec<Timeline<bool>>,
 }
 
 impl ExcessHistory {
     pub fn new(workload: &Workload) -> Self {
         let mut state = VenueState::new(workload);
         let (mut venue, mut sharer_losses) = (Timeline::new(None), vec![Vec::new(); state.cells.len()]);
+        let mut radio_losses = Vec::from_iter(state.cells.iter().map(|cell| Timeline::new(cell.has_lost_radio())));
         for (index, &event) in workload.events.iter().enumerate() {
             let (time_s, later_events) = (event.time_s, &workload.events[index + 1..]);
             venue.push(time_s, state.apply_event(event, later_events).map(|excess| (time_s, excess)));
             if later_events.first().is_none_or(|next| next.time_s > time_s) {
                 venue.push(time_s, state.find_venue_excess(time_s).map(|excess| (time_s, excess)));
+                for (timeline, cell) in radio_losses.iter_mut().zip(&state.cells) {
+                    if timeline.get_value(time_s) != cell.has_lost_radio() {
+                        timeline.push(time_s, cell.has_lost_radio());
+                    }
+                }
             }
             if let EventKind::OptOut { phone } | EventKind::PhoneCrash { phone } = event.kind
                 && let Some(cell) = state.phones[phone].cell
@@ -275,7 +287,20 @@ impl ExcessHistory {
                 sharer_losses[cell.0 as usize].extend(state.find_sharer_excess(cell).map(|excess| (time_s, excess)));
             }
         }
-        Self { deadline_s: workload.scenario.deadline_s, venue, sharer_losses }
+        Self { deadline_s: workload.scenario.deadline_s, venue, sharer_losses, radio_losses }
+    }
+
+    /// Returns the first time before the deadline at which a request's phone, which is in `cells`, has lost its radio,
+    /// and whether it has a radio again before `finish_s`.
+    pub fn find_radio_loss(&self, start_s: f64, finish_s: f64, cells: &Timeline<CellId>) -> Option<(f64, bool)> {
+        let get_losses = |cell: CellId| &self.radio_losses[cell.0 as usize];
+        let changes = cells.list_values(start_s, finish_s).flat_map(|cell| get_losses(cell).list_change_times());
+        let times = changes.chain(cells.list_change_times()).chain([start_s]);
+        let (loss_times, other_times): (Vec<_>, Vec<_>) = times
+            .filter(|time_s| (start_s..finish_s).contains(time_s))
+            .partition(|&time_s| get_losses(cells.get_value(time_s)).get_value(time_s));
+        let loss_s = loss_times.into_iter().reduce(f64::min).filter(|&time_s| time_s < start_s + self.deadline_s)?;
+        Some((loss_s, other_times.iter().any(|&time_s| time_s > loss_s)))
     }
 
     /// Describes a limit that is exceeded between `start_s` and the deadline of a request whose phone is in `cells`.

@@ -1,6 +1,7 @@
 //! The promise checker. It reads only the workload and the result files, never the state of the system under test.
 
 mod envelope;
+mod links;
 mod placement;
 mod playback;
 mod replay;
@@ -73,6 +74,9 @@ pub struct Verdict {
     /// A limit of the fault envelope that the workload exceeds, if every late request meets such a fault.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub envelope_excess: Option<String>,
+    /// The late requests that lost their radio, and whose link could not carry the remainder.
+    #[serde(default)]
+    pub slow_link_count: u64,
 }
 
 impl Verdict {
@@ -126,6 +130,7 @@ impl Findings {
                     missing_records: Vec::new(),
                     violations: Vec::new(),
                     envelope_excess: None,
+                    slow_link_count: 0,
                 })
                 .into(),
         )
@@ -182,6 +187,7 @@ pub(crate) fn check_records(workload: &Workload, directory: &Path) -> Result<(Fi
     let summaries = requests::check_requests(workload, directory, &requests, &replay, &mut findings)?;
     let mut figures = Figures::from_summaries(workload, &summaries);
     traffic::check_traffic(workload, directory, &replay, &mut figures, &mut findings)?;
+    links::check_link_rates(workload, &summaries, &mut findings);
     figures.set_seek_waits(playback::check_seeks(directory, &requests, &mut findings)?);
     placement::check_placement(&workload.phone_labels, directory, &mut findings)?;
     Ok((figures, findings.0))

@@ -8,6 +8,7 @@ use xorcast_proto::{CellId, Rendition};
 
 use super::Promise::{ConsistentRecords, Deadline, Integrity, NoSilentDrop};
 use super::envelope::ExcessHistory;
+use super::links::exceeds_link;
 use super::playback::{compute_playback_start_s, is_progress_valid, read_progress};
 use super::replay::ReplayHistory;
 use super::versions::{check_versions, get_publish_time_s};
@@ -23,6 +24,7 @@ const MIN_TOLERATED_STALL_S: f64 = 1.5;
 pub(crate) struct RequestSummary<'a> {
     pub record: &'a RequestRecord,
     pub start_s: f64,
+    pub phone: usize,
     pub clip: usize,
     /// The phone's cell at the time of the request.
     pub cell: CellId,
@@ -87,6 +89,7 @@ pub(super) fn check_requests<'a>(
         let mut summary = RequestSummary {
             record,
             start_s,
+            phone,
             clip,
             cell,
             is_abandoned,
@@ -97,9 +100,9 @@ pub(super) fn check_requests<'a>(
         let versions = versions.get(&(clip, record.rendition)).map_or(&[][..], Vec::as_slice);
         let progress = progress.get(&index).map_or(&[][..], Vec::as_slice);
         let late_count = findings.count_violations(Deadline);
-        summary.startup_s = check_request(workload, phone, &summary, versions, progress, findings);
+        summary.startup_s = check_request(workload, &summary, versions, progress, findings);
         if findings.count_violations(Deadline) > late_count {
-            late_requests.push((start_s, phone));
+            late_requests.push(index);
             let Scenario { deadline_s, tolerated_stall_s, .. } = workload.scenario;
             let completion_s = record.finished_at_s.filter(|_| record.outcome == Outcome::Completed);
             let finish_s = completion_s.unwrap_or(f64::INFINITY);
@@ -109,11 +112,28 @@ pub(super) fn check_requests<'a>(
         }
         summary
     };
-    let summaries = workload.list_requests().zip(records).enumerate().map(summarize).collect();
+    let summaries: Vec<_> = workload.list_requests().zip(records).enumerate().map(summarize).collect();
     if !late_requests.is_empty() {
         let history = ExcessHistory::new(workload);
-        let excesses = late_requests.iter().map(|&(start_s, phone)| history.describe_excess(start_s, &cells[phone]));
-        findings.0[Deadline as usize].envelope_excess = excesses.reduce(|first, other| other.and(first)).flatten();
+        let (verdict, mut excesses) = (&mut findings.0[Deadline as usize], Vec::new());
+        for late @ &RequestSummary { start_s, phone, record, .. } in
+            late_requests.iter().map(|&index| &summaries[index])
+        {
+            let radio_loss = history.find_radio_loss(start_s, record.finished_at_s.unwrap_or(start_s), &cells[phone]);
+            let link_excess = radio_loss.filter(|&(loss_s, has_returned)| {
+                let count_readable_bytes = |index| {
+                    let rows = progress.get(&index).into_iter().flatten();
+                    rows.take_while(|row| row.0 <= loss_s).last().map_or(0, |row| row.1)
+                };
+                let requests = summaries.iter().enumerate().filter(|(_, other)| other.phone == phone);
+                let requests = requests.map(|(index, other)| (other, count_readable_bytes(index)));
+                exceeds_link(workload, late, loss_s, has_returned, requests)
+            });
+            verdict.slow_link_count += u64::from(link_excess.is_some());
+            let describe = |(loss_s, _)| format!("at {loss_s:.1} s, a phone whose link is too slow loses its radio");
+            excesses.push(history.describe_excess(start_s, &cells[phone]).or(link_excess.map(describe)));
+        }
+        verdict.envelope_excess = excesses.into_iter().reduce(|first, other| other.and(first)).flatten();
     }
     Ok(summaries)
 }
@@ -155,13 +175,12 @@ fn list_pauses(workload: &Workload) -> FxHashMap<usize, Vec<Range<f64>>> {
 /// Returns the startup time if the request was played: the right bytes of a current version, by the deadline.
 fn check_request(
     workload: &Workload,
-    phone: usize,
     summary: &RequestSummary,
     versions: &[&VersionRecord],
     progress: &[(f64, u64)],
     findings: &mut Findings,
 ) -> Option<f64> {
-    let RequestSummary { record, start_s, cell, .. } = *summary;
+    let RequestSummary { record, start_s, phone, cell, .. } = *summary;
     let (phone_id, clip) = (workload.phones[phone].id, &workload.clips[summary.clip]);
     let size_bytes = workload.get_rendition_size(summary.clip, record.rendition);
     let finish_s = record.finished_at_s.unwrap_or(f64::NEG_INFINITY);

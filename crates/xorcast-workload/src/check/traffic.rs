@@ -232,8 +232,8 @@ fn check_orders(
     findings: &mut Findings,
 ) -> Result<bool, WorkloadError> {
     const RULE: &str = "opted_out_order";
-    let message_delay_s = EVENT_TOLERANCE_S + workload.scenario.control_rtt_ms / 1000.0;
-    let lease_s = message_delay_s + LEASE_DURATION.as_secs_f64();
+    let round_trips_s: FxHashMap<_, _> =
+        workload.phones.iter().enumerate().map(|(index, phone)| (phone.id, workload.get_round_trip_s(index))).collect();
     visit_records(directory, |OrderRecord { time_s, cell, phone_id, .. }| {
         let describe = || {
             let label = workload.phone_labels.get_label(phone_id);
@@ -242,6 +242,8 @@ fn check_orders(
         let Some(phone) = history.phones.get(&phone_id) else {
             return findings.check_rule(false, Consent, RULE, describe);
         };
+        let message_delay_s = EVENT_TOLERANCE_S + round_trips_s[&phone_id];
+        let lease_s = message_delay_s + LEASE_DURATION.as_secs_f64();
         let is_blocked = had_value(&phone.is_running, false, time_s, lease_s)
             || had_value(&history.is_replica_paused, true, time_s, message_delay_s)
             || had_value(&history.is_replica_partitioned, true, time_s, lease_s);

@@ -3,6 +3,7 @@
 mod events;
 mod fields;
 
+use std::fs::File;
 use std::path::Path;
 
 use rustc_hash::FxHashMap;
@@ -13,12 +14,12 @@ use self::events::{EVENT_COLUMNS, EventParser};
 use self::fields::{MAX_TIME_S, parse_cell, parse_in_range, parse_index, parse_optional};
 use crate::error::WorkloadError;
 use crate::process_state::ProcessState;
-use crate::scenario::DECODE_MB_S_RANGE;
+use crate::scenario::{DECODE_MB_S_RANGE, LINK_MBIT_S_RANGE, LINK_RTT_MS_RANGE};
 use crate::{Clip, ParsedPhoneId, Phone, PhoneLabels, Scenario, Workload};
 
 const CLIP_COLUMNS: [&str; 4] = ["clip_id", "size_bytes", "forecast_weight", "published_at_s"];
 const PHONE_COLUMNS: [&str; 6] = ["phone_id", "ticket_cell", "storage_bytes", "fill_fraction", "cell", "sharing"];
-const DECODE_RATE_COLUMN: &str = "decode_mb_s";
+const OPTIONAL_PHONE_COLUMNS: [&str; 3] = ["decode_mb_s", "link_mbit_s", "link_rtt_ms"];
 
 impl Workload {
     /// Reads and validates `directory`, applies `overrides` (each `KEY=VALUE`), and divides sizes and rates by `scale`.
@@ -26,7 +27,7 @@ impl Workload {
         let scenario = Scenario::load(&directory.join("scenario.toml"), overrides)?;
         let mut parser =
             EventParser { scenario: &scenario, phone_indexes: FxHashMap::default(), clip_indexes: IdIndex::default() };
-        let reader = CsvReader::open(&directory.join("clips.csv"), &CLIP_COLUMNS)?;
+        let reader = open_table(&directory.join("clips.csv"), &CLIP_COLUMNS, &[])?;
         let mut clip_count = 0;
         let mut clips = reader.reject_totals("clip_id", "size_bytes").map_rows(|row| {
             let clip = parse_clip(row, &scenario)?;
@@ -40,7 +41,8 @@ impl Workload {
             Ok(clip)
         })?;
         let mut phone_labels = PhoneLabels::default();
-        let phones = CsvReader::open(&directory.join("phones.csv"), &PHONE_COLUMNS)?.map_rows(|row| {
+        let reader = open_table(&directory.join("phones.csv"), &PHONE_COLUMNS, &OPTIONAL_PHONE_COLUMNS)?;
+        let phones = reader.map_rows(|row| {
             let phone = parse_phone(row, &scenario)?;
             let text = row.get_text("phone_id");
             if parser.phone_indexes.insert(phone.id, parser.phone_indexes.len()).is_some() {
@@ -60,7 +62,7 @@ impl Workload {
         let (mut previous_s, mut are_clip_ids_exact) = (f64::NEG_INFINITY, true);
         let mut process_states: Vec<_> = phones.iter().map(ProcessState::new).collect();
         let events_path = directory.join("events.csv");
-        let events = CsvReader::open(&events_path, &EVENT_COLUMNS)?.map_rows(|row| {
+        let events = open_table(&events_path, &EVENT_COLUMNS, &[])?.map_rows(|row| {
             let event = parser.parse_row(row).map_err(|error| parser.append_unknown_ids(&events_path, error))?;
             if event.time_s < previous_s {
                 return Err(row.make_error(format!("time_s {} follows {previous_s}; sort by time_s", event.time_s)));
@@ -97,10 +99,12 @@ impl Workload {
         let clips =
             self.clips.iter().map(|clip| (&clip.id, clip.size_bytes, clip.forecast_weight, clip.published_at_s));
         write_table(&directory.join("clips.csv"), &CLIP_COLUMNS, clips)?;
-        let optional_column_count = usize::from(self.phones.iter().any(|phone| phone.decode_mb_s.is_some()));
+        let list_optional_fields = |phone: &Phone| [phone.decode_mb_s, phone.link_mbit_s, phone.link_rtt_ms];
+        let is_used = |&index: &usize| self.phones.iter().any(|phone| list_optional_fields(phone)[index].is_some());
+        let used_indexes: Vec<_> = (0..OPTIONAL_PHONE_COLUMNS.len()).filter(is_used).collect();
         let phones = self.phones.iter().map(|phone| {
             let label = self.phone_labels.get_label(phone.id);
-            let Phone { ticket_cell, storage_bytes, fill_fraction, cell, is_sharing, decode_mb_s, .. } = *phone;
+            let Phone { ticket_cell, storage_bytes, fill_fraction, cell, is_sharing, .. } = *phone;
             (
                 label,
                 ticket_cell,
@@ -108,10 +112,11 @@ impl Workload {
                 fill_fraction,
                 cell,
                 is_sharing,
-                vec![decode_mb_s; optional_column_count],
+                Vec::from_iter(used_indexes.iter().map(|&index| list_optional_fields(phone)[index])),
             )
         });
-        let phone_columns = [&PHONE_COLUMNS, &[DECODE_RATE_COLUMN][..optional_column_count]].concat();
+        let used_columns = used_indexes.iter().map(|&index| OPTIONAL_PHONE_COLUMNS[index]);
+        let phone_columns: Vec<_> = PHONE_COLUMNS.into_iter().chain(used_columns).collect();
         write_table(&directory.join("phones.csv"), &phone_columns, phones)?;
         write_table(
             &directory.join("events.csv"),
@@ -119,6 +124,20 @@ impl Workload {
             self.events.iter().map(|event| event.format_row(self)),
         )
     }
+}
+
+/// Logs a warning for each column that is in neither list.
+fn open_table(path: &Path, required_columns: &[&str], optional_columns: &[&str]) -> Result<CsvReader<File>, CsvError> {
+    let (reader, known_columns) =
+        (CsvReader::open(path, required_columns)?, [required_columns, optional_columns].concat());
+    for column in reader.list_columns().filter(|column| !known_columns.contains(column)) {
+        let known_names = known_columns.join(", ");
+        tracing::warn!(
+            "{}: the unknown column {column:?} has no effect; expected one of {known_names}",
+            path.display()
+        );
+    }
+    Ok(reader)
 }
 
 fn write_table(
@@ -163,6 +182,8 @@ fn parse_phone(row: &Row, scenario: &Scenario) -> Result<Phone, CsvError> {
         fill_fraction: parse_in_range(row, "fill_fraction", 0.0, 1.0)?,
         cell: parse_cell(row, "cell", scenario)?,
         is_sharing: row.parse_field("sharing")?,
-        decode_mb_s: parse_optional(row, DECODE_RATE_COLUMN, DECODE_MB_S_RANGE)?,
+        decode_mb_s: parse_optional(row, "decode_mb_s", DECODE_MB_S_RANGE)?,
+        link_mbit_s: parse_optional(row, "link_mbit_s", LINK_MBIT_S_RANGE)?,
+        link_rtt_ms: parse_optional(row, "link_rtt_ms", LINK_RTT_MS_RANGE)?,
     })
 }

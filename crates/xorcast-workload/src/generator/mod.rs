@@ -4,6 +4,7 @@
 //! Clip IDs and their order are independent of the true popularity, and phone IDs of the seat.
 
 mod faults;
+mod links;
 mod moves;
 mod options;
 mod pauses;
@@ -11,6 +12,7 @@ mod presets;
 mod random_presets;
 mod seeks;
 mod stalls;
+mod suspensions;
 
 use std::ops::Range;
 
@@ -18,7 +20,7 @@ use fastrand::Rng;
 use xorcast_proto::{CellId, PhoneId, VenueParameters};
 
 pub use faults::{Fault, FaultKind};
-pub use options::{ArrivalShape, GeneratorOptions, HighlightWeight};
+pub use options::{ArrivalShape, BackgroundState, GeneratorOptions, HighlightWeight};
 pub use presets::Preset;
 
 use crate::timeline::Timeline;
@@ -98,6 +100,8 @@ pub fn generate_workload(options: &GeneratorOptions) -> Result<Workload, Workloa
         Generator::add_requester_stalls,
         Generator::add_radio_stalls,
         Generator::add_seeks,
+        Generator::add_links,
+        Generator::add_suspensions,
     ] {
         generator.rng = seeds.fork();
         run_stage(&mut generator);
@@ -121,12 +125,13 @@ fn build_scenario(options: &GeneratorOptions) -> Scenario {
         // The matching envelope of a reduced venue: one outage, with the origin cap of 20 cells.
         (origin_mbit_s, outage_count) = (demand_mbit_s / f64::from(options.cell_count), 1);
     }
+    let has_origin_crash = options.faults.iter().any(|fault| fault.kind == FaultKind::OriginCrash);
     Scenario {
         seed: options.seed,
         deadline_s: options.deadline_s,
         cell_count: options.cell_count,
         coordinator_count: options.coordinator_count,
-        origin_count: if options.faults.iter().any(|fault| fault.kind == FaultKind::OriginCrash) { 2 } else { 1 },
+        origin_count: options.origin_count.unwrap_or(if has_origin_crash { 2 } else { 1 }),
         bus_mbit_s: options.bus_mbit_s,
         bus_loss: options.bus_loss,
         bus_loss_burst_frames: options.bus_loss_burst_frames,
@@ -259,6 +264,8 @@ impl Generator<'_> {
                 cell: (!self.draw_bool(options.absent_share)).then_some(ticket_cell),
                 is_sharing: !self.draw_bool(refusal_share),
                 decode_mb_s: None,
+                link_mbit_s: None,
+                link_rtt_ms: None,
             };
             self.workload.phones.push(phone);
             let is_sharing = self.draw_consent(phone.is_sharing, refusal_share);

@@ -1,8 +1,9 @@
 //! The generator's parameters and their limits. Sizes and rates are at full scale.
 
 use super::Fault;
+use crate::check::MAX_REFUSAL_DELAY_S;
 use crate::error::{WorkloadError, check_range};
-use crate::scenario::DECODE_MB_S_RANGE;
+use crate::scenario::{DECODE_MB_S_RANGE, LINK_MBIT_S_RANGE, LINK_RTT_MS_RANGE};
 
 const MAX_PHONE_COUNT: f64 = 1e6;
 const MAX_EVENT_COUNT: f64 = 1e7;
@@ -30,6 +31,9 @@ pub struct GeneratorOptions {
     /// Number of coordinator replicas
     #[arg(long = "coordinators", help_heading = "Venue")]
     pub coordinator_count: u8,
+    /// Number of origins [default: 2 with the fault origin-crash, otherwise 1]
+    #[arg(long = "origins", help_heading = "Venue")]
+    pub origin_count: Option<u8>,
     /// Rate of each cell's bus
     #[arg(long, help_heading = "Venue")]
     pub bus_mbit_s: f64,
@@ -153,6 +157,42 @@ pub struct GeneratorOptions {
     /// Share of phones with a frame loss of 20% to 40%
     #[arg(long, help_heading = "Phones")]
     pub lossy_share: f64,
+    /// Share of apps that run only from 0.5 to 10 s before a request until --foreground-s after it
+    #[arg(long, help_heading = "Phones")]
+    pub suspended_share: f64,
+    /// Each ticket cell's suspended share differs from the mean by up to this much
+    #[arg(long, help_heading = "Phones")]
+    pub suspended_spread: f64,
+    /// At time 0, those apps have been suspended for 20% to 100% of this time, or of a shorter --first-half-s
+    #[arg(long, help_heading = "Phones")]
+    pub suspension_s: f64,
+    /// Time from a request until its app is suspended again
+    #[arg(long, help_heading = "Phones")]
+    pub foreground_s: f64,
+    /// What the apps of --suspended-share do outside the foreground; both values leave the same sharers
+    #[arg(long = "background", help_heading = "Phones")]
+    pub background_state: BackgroundState,
+    /// Median of the lognormal rate from the origins to a phone; 0 for no limit
+    #[arg(long, help_heading = "Links")]
+    pub link_mbit_s: f64,
+    /// Sigma of that rate
+    #[arg(long, help_heading = "Links")]
+    pub link_sigma: f64,
+    /// Median round trip of a phone, of which a third is fixed and the rest lognormal; 0 for --control-rtt-ms
+    #[arg(long, help_heading = "Links")]
+    pub link_rtt_ms: f64,
+    /// Sigma of that round trip
+    #[arg(long, help_heading = "Links")]
+    pub link_rtt_sigma: f64,
+    /// Share of phones that have --slow-link-mbit-s and --slow-link-rtt-ms instead
+    #[arg(long, help_heading = "Links")]
+    pub slow_link_share: f64,
+    /// Rate of the slow links
+    #[arg(long, help_heading = "Links")]
+    pub slow_link_mbit_s: f64,
+    /// Round trip of the slow links
+    #[arg(long, help_heading = "Links")]
+    pub slow_link_rtt_ms: f64,
     /// Share of phones that transmit wrong payloads
     #[arg(long, help_heading = "Faults")]
     pub malicious_share: f64,
@@ -195,6 +235,13 @@ pub enum HighlightWeight {
     Exact,
     /// The lowest weight of the catalog
     Lowest,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum BackgroundState {
+    Suspended,
+    /// The app keeps running, and does not share
+    OptedOut,
 }
 
 impl GeneratorOptions {
@@ -240,6 +287,17 @@ impl GeneratorOptions {
             ("--concourse-interval", self.concourse_interval.into(), 1.0, 4096.0),
             ("--slow-decoder-share", self.slow_decoder_share, 0.0, 1.0),
             ("--slow-decode-mb-s", self.slow_decode_mb_s, DECODE_MB_S_RANGE.0, DECODE_MB_S_RANGE.1),
+            ("--suspended-share", self.suspended_share, 0.0, 1.0),
+            ("--suspended-spread", self.suspended_spread, 0.0, 1.0),
+            ("--suspension-s", self.suspension_s, 0.0, 86_400.0),
+            ("--foreground-s", self.foreground_s, MAX_REFUSAL_DELAY_S, 86_400.0),
+            ("--link-mbit-s", self.link_mbit_s, 0.0, LINK_MBIT_S_RANGE.1),
+            ("--link-sigma", self.link_sigma, 0.0, 3.0),
+            ("--link-rtt-ms", self.link_rtt_ms, LINK_RTT_MS_RANGE.0, LINK_RTT_MS_RANGE.1),
+            ("--link-rtt-sigma", self.link_rtt_sigma, 0.0, 3.0),
+            ("--slow-link-share", self.slow_link_share, 0.0, 1.0),
+            ("--slow-link-mbit-s", self.slow_link_mbit_s, LINK_MBIT_S_RANGE.0, LINK_MBIT_S_RANGE.1),
+            ("--slow-link-rtt-ms", self.slow_link_rtt_ms, LINK_RTT_MS_RANGE.0, LINK_RTT_MS_RANGE.1),
             ("--mass-move-share", self.mass_move_share, 0.0, 1.0),
             ("--mass-move-cells", self.mass_move_cell_count.into(), 1.0, 4096.0),
             ("--lossy-share", self.lossy_share, 0.0, 1.0),

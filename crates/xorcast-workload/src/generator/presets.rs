@@ -1,6 +1,6 @@
 //! The named sets of generator options.
 
-use super::{ArrivalShape, GeneratorOptions, HighlightWeight};
+use super::{ArrivalShape, BackgroundState, GeneratorOptions, HighlightWeight};
 use crate::scenario::{DEFAULT_CLIP_MBIT_S, DEFAULT_SEGMENTED_DELIVERY};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -13,6 +13,8 @@ pub enum Preset {
     Realistic,
     /// Realistic with a forecast error of 0.7, clips of 40 to 400 MB, uneven demand and highlights at the lowest weight
     Unforecast,
+    /// Unforecast with 80% to 90% of the apps suspended, unequal links with a median of 40 Mbit/s and 60 ms, and two origins
+    Crowd,
     /// Reference with uneven cells, clips of 15 to 600 MB, small caches and refusals that differ by cell
     Uneven,
     /// Reference with moving phones, several requests per phone, cancels, lossy receivers and republished clips
@@ -39,6 +41,8 @@ pub enum Preset {
     RandomMixed,
     /// Like random-mixed, with 10% to 90% of the phones requesting one new clip within 0.2 to 15 s
     RandomCrowds,
+    /// Like random, with suspended apps, unequal links and two origins
+    RandomLinks,
 }
 
 impl GeneratorOptions {
@@ -50,6 +54,7 @@ impl GeneratorOptions {
         cell_sizes: Vec::new(),
         deadline_s: 20.0,
         coordinator_count: 3,
+        origin_count: None,
         bus_mbit_s: 1600.0,
         bus_loss: 0.05,
         bus_loss_burst_frames: 8.0,
@@ -91,6 +96,18 @@ impl GeneratorOptions {
         slow_decoder_share: 0.0,
         slow_decode_mb_s: 100.0,
         lossy_share: 0.0,
+        suspended_share: 0.0,
+        suspended_spread: 0.0,
+        suspension_s: 600.0,
+        foreground_s: 30.0,
+        background_state: BackgroundState::Suspended,
+        link_mbit_s: 0.0,
+        link_sigma: 1.6,
+        link_rtt_ms: 0.0,
+        link_rtt_sigma: 1.4,
+        slow_link_share: 0.0,
+        slow_link_mbit_s: 0.5,
+        slow_link_rtt_ms: 1000.0,
         malicious_share: 0.0,
         corrupt_share: 0.0,
         mass_move_share: 0.6,
@@ -139,6 +156,14 @@ impl GeneratorOptions {
                 highlight_weight: HighlightWeight::Lowest,
                 ..self.apply_preset(Preset::Realistic)
             },
+            Preset::Crowd => Self {
+                suspended_share: 0.85,
+                suspended_spread: 0.05,
+                link_mbit_s: 40.0,
+                link_rtt_ms: 60.0,
+                origin_count: Some(2),
+                ..self.apply_preset(Preset::Unforecast)
+            },
             Preset::Uneven => Self {
                 cell_size_sigma: 0.5,
                 min_clip_mb: 15.0,
@@ -165,6 +190,7 @@ impl GeneratorOptions {
             Preset::Random | Preset::RandomExcessive => {
                 Self::draw_fault_schedule(self.seed, preset == Preset::Random).draw_stalls()
             }
+            Preset::RandomLinks => self.apply_preset(Preset::Random).draw_links(),
             Preset::RandomPauses => Self::draw_pause_schedule(self.seed).draw_stalls(),
             Preset::RandomUnplaced => Self::draw_unplaced_venue(self.seed).draw_stalls(),
             Preset::RandomCombinations => Self::draw_combination(self.seed).draw_stalls(),

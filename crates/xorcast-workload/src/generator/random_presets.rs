@@ -102,6 +102,21 @@ impl GeneratorOptions {
         }
     }
 
+    /// Adds suspended apps and unequal links, from a separate random stream. A venue whose clips are a seventh of
+    /// the reference's has the `crowd` preset's ratio of link to clip at 5 Mbit/s.
+    pub(super) fn draw_links(self) -> Self {
+        let rng = &mut Rng::with_seed(!self.seed).fork().fork();
+        Self {
+            suspended_share: choose_value(rng, &[0.0, 0.3, 0.6, 0.85]),
+            suspension_s: 60.0,
+            link_mbit_s: choose_value(rng, &[0.0, 5.0, 5.0, 40.0]),
+            link_rtt_ms: choose_value(rng, &[0.0, 60.0, 60.0, 150.0]),
+            slow_link_share: choose_value(rng, &[0.0, 0.05]),
+            origin_count: Some(2),
+            ..self
+        }
+    }
+
     /// Completes a venue of the families with explicit cell sizes.
     fn draw_phones_and_faults(self, cell_sizes: Vec<u32>, clip_size_ranges: &[(f64, f64)], rng: &mut Rng) -> Self {
         let (min_clip_mb, max_clip_mb) = choose_value(rng, clip_size_ranges);

@@ -1,0 +1,55 @@
+//! The phones' links: their rate caps, and the late requests that lost their radio on too slow a link.
+
+use rustc_hash::FxHashMap;
+use xorcast_proto::to_bytes_per_second;
+
+use super::requests::RequestSummary;
+use super::{Findings, Promise};
+use crate::{EventKind, Outcome, Workload};
+
+/// In any interval, a link carries at most its rate times the duration plus this.
+const MAX_BURST_S: f64 = 0.25;
+
+/// A request can report bytes that arrived since its phone's first event for the clip.
+pub(super) fn check_link_rates(workload: &Workload, summaries: &[RequestSummary], findings: &mut Findings) {
+    let mut first_times = FxHashMap::default();
+    for event in &workload.events {
+        if let EventKind::Request { phone, clip } | EventKind::Prefetch { phone, clip } = event.kind {
+            first_times.entry((phone, clip)).or_insert(event.time_s);
+        }
+    }
+    for &RequestSummary { record, phone, clip, .. } in summaries {
+        let Some((mbit_s, finish_s)) = workload.phones[phone].link_mbit_s.zip(record.finished_at_s) else { continue };
+        let (duration_s, byte_count) = (finish_s - first_times[&(phone, clip)], record.get_source_bytes().origin);
+        let is_within_cap = byte_count as f64 <= to_bytes_per_second(mbit_s) * (duration_s + MAX_BURST_S);
+        findings.check_rule(is_within_cap, Promise::RateCaps, "link_over_cap", || {
+            let label = workload.phone_labels.get_label(record.phone_id);
+            format!("phone {label} got {byte_count} origin bytes in {duration_s:.3} s at {mbit_s} Mbit/s")
+        });
+    }
+}
+
+/// Returns whether the link of `late`'s phone, whose radio failed at `loss_s`, could not carry what the phone then
+/// lacked by the deadline. `requests` has each of that phone's completed requests, with its readable bytes at `loss_s`.
+pub(super) fn exceeds_link<'a>(
+    workload: &Workload,
+    late: &RequestSummary,
+    loss_s: f64,
+    has_radio_returned: bool,
+    requests: impl Iterator<Item = (&'a RequestSummary<'a>, u64)>,
+) -> bool {
+    let Some(mbit_s) = workload.phones[late.phone].link_mbit_s else { return false };
+    let is_due = |other: &RequestSummary| other.start_s <= late.start_s && other.record.finished_at_s > Some(loss_s);
+    // The records have no time for each byte, so the remainder is the smaller of two upper bounds.
+    let count_remaining_bytes = |(summary, readable_bytes): (&RequestSummary, u64)| {
+        let size_bytes = workload.get_rendition_size(summary.clip, summary.record.rendition) as f64;
+        let bytes = summary.record.get_source_bytes();
+        let unreadable_bytes = (size_bytes - readable_bytes as f64) * (1.0 - bytes.cache as f64 / size_bytes).max(0.0);
+        if has_radio_returned { unreadable_bytes } else { unreadable_bytes.min(bytes.origin as f64) }
+    };
+    let due_requests = requests.filter(|(other, _)| other.record.outcome == Outcome::Completed && is_due(other));
+    // Until a stall has lasted `tolerated_stall_s`, nothing shows that the radio is lost.
+    let first_byte_s = loss_s + workload.scenario.tolerated_stall_s + workload.get_round_trip_s(late.phone);
+    let duration_s = (late.start_s + workload.scenario.deadline_s - first_byte_s).max(0.0);
+    due_requests.map(count_remaining_bytes).sum::<f64>() > to_bytes_per_second(mbit_s) * duration_s
+}
