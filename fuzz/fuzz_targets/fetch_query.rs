@@ -32,7 +32,7 @@ static AUTHORIZATIONS: LazyLock<[FetchAuthorization; 3]> = LazyLock::new(|| {
 });
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-    let Ok((index, query)) = wire::decode_message::<(u8, _)>(bytes) else { return };
+    let Ok(Some((index, query))) = cbor::decode_cbor::<(u8, _)>(bytes) else { return };
     let Some(authorization) = AUTHORIZATIONS.get(usize::from(index)) else { return };
     let request = OriginRequest::Fetch { id: 1, authorization: Box::new(authorization.clone()), query };
     let (mut source, mut outputs) = (MemorySource::default(), Vec::new());

@@ -1,15 +1,13 @@
 //! Decoding never panics, and a decoded message survives a round trip and a session's validation.
 #![no_main]
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use xorcast_control::{Heartbeat, Session};
-use xorcast_proto::wire::{decode_message, encode_message};
+use xorcast_proto::cbor::{DecodeCbor, EncodeCbor, decode_cbor, encode_cbor};
 use xorcast_proto::{CoordinatorMessage, OriginRequest, OriginResponse, PhoneId, PhoneMessage, VenueParameters};
 
-fn check_round_trip<T: Serialize + DeserializeOwned + PartialEq + std::fmt::Debug>(bytes: &[u8]) {
-    if let Ok(message) = decode_message::<T>(bytes) {
-        assert_eq!(decode_message::<T>(&encode_message(&message)).unwrap(), message);
+fn check_round_trip<T: EncodeCbor + DecodeCbor + PartialEq + std::fmt::Debug>(bytes: &[u8]) {
+    if let Ok(Some(message)) = decode_cbor::<T>(bytes) {
+        assert_eq!(decode_cbor::<T>(&encode_cbor(&message)).unwrap(), Some(message));
     }
 }
 
@@ -19,7 +17,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     check_round_trip::<OriginRequest>(bytes);
     check_round_trip::<OriginResponse>(bytes);
     check_round_trip::<Heartbeat>(bytes);
-    if let Ok(messages) = decode_message::<Vec<PhoneMessage>>(bytes) {
+    if let Ok(Some(messages)) = decode_cbor::<Vec<PhoneMessage>>(bytes) {
         let mut outputs = Vec::new();
         let mut session = Session::open(&VenueParameters::reference(50), PhoneId(1), 1, &mut outputs);
         _ = messages.into_iter().try_for_each(|message| session.handle_message(message, &mut outputs));

@@ -1,6 +1,6 @@
 //! Ed25519 signatures over [`Signed`] payloads.
 //!
-//! The signed message is the payload type's domain, a zero byte and the payload's wire encoding, so a signature for
+//! The signed message is the payload type's domain, a zero byte and the payload's encoding, so a signature for
 //! one type is never valid for another.
 
 use ed25519_dalek::Signer;
@@ -9,40 +9,56 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xorcast_proto::{Acceptance, FillGrant, Grant, Manifest, PieceListDigest, Signed, wire};
 
 /// A type that can be signed.
-pub trait Signable: Serialize + Sized {
+pub trait Signable: Sized {
     /// Unique among signable types.
     const DOMAIN: &'static str;
 
-    fn encode_payload(&self) -> Vec<u8> {
-        wire::encode_message(self)
-    }
+    /// Returns the bytes that the signature covers.
+    fn encode_payload(signed: &Signed<Self>) -> Vec<u8>;
 }
 
-macro_rules! impl_signable {
+/// The signature covers the bytes that travel, so it also holds for a receiver that does not know all fields.
+macro_rules! impl_signable_message {
     ($($payload:ty => $domain:literal),* $(,)?) => {
         $(impl Signable for $payload {
             const DOMAIN: &'static str = $domain;
+
+            fn encode_payload(signed: &Signed<Self>) -> Vec<u8> {
+                signed.encode_payload().into_owned()
+            }
         })*
     };
 }
 
-impl_signable! {
-    Acceptance => "xorcast acceptance v2",
-    FillGrant => "xorcast fill grant v1",
-    Grant => "xorcast grant v1",
-    PieceListDigest => "xorcast piece list v1",
+impl_signable_message! {
+    Acceptance => "xorcast acceptance v3",
+    FillGrant => "xorcast fill grant v2",
+    Grant => "xorcast grant v2",
+}
+
+impl Signable for PieceListDigest {
+    const DOMAIN: &'static str = "xorcast piece list v1";
+
+    fn encode_payload(signed: &Signed<Self>) -> Vec<u8> {
+        wire::encode_message(&signed.payload)
+    }
 }
 
 impl Signable for Manifest {
     const DOMAIN: &'static str = "xorcast manifest v1";
 
-    /// An absent `playback` adds no byte, so the signatures in stores of format version 1 stay valid.
-    fn encode_payload(&self) -> Vec<u8> {
-        let Self { clip_hash, size_bytes, geometry, source_piece_count, code_piece_count, stripe_hashes, playback } =
-            self;
-        let fields = (clip_hash, size_bytes, geometry, source_piece_count, code_piece_count, stripe_hashes);
-        [wire::encode_message(&fields), playback.as_ref().map(wire::encode_message).unwrap_or_default()].concat()
+    fn encode_payload(signed: &Signed<Self>) -> Vec<u8> {
+        encode_manifest(&signed.payload)
     }
+}
+
+/// Returns the signed and stored bytes of `manifest`.
+/// An absent `playback` adds no byte, so the signatures in stores of format version 1 stay valid.
+pub fn encode_manifest(manifest: &Manifest) -> Vec<u8> {
+    let Manifest { clip_hash, size_bytes, geometry, source_piece_count, code_piece_count, stripe_hashes, playback } =
+        manifest;
+    let fields = (clip_hash, size_bytes, geometry, source_piece_count, code_piece_count, stripe_hashes);
+    [wire::encode_message(&fields), playback.as_ref().map(wire::encode_message).unwrap_or_default()].concat()
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -78,8 +94,10 @@ impl SigningKey {
     }
 
     pub fn sign<T: Signable>(&self, payload: T) -> Signed<T> {
-        let signature = self.0.sign(&encode_signed_message(&payload));
-        Signed { payload, signature: [*signature.r_bytes(), *signature.s_bytes()] }
+        let mut signed = Signed::new(payload, Default::default());
+        let signature = self.0.sign(&encode_signed_message(&signed));
+        signed.signature = [*signature.r_bytes(), *signature.s_bytes()];
+        signed
     }
 }
 
@@ -120,7 +138,7 @@ impl VerifyingKey {
     /// Returns the payload if this key or the previous one signed it.
     pub fn verify<'a, T: Signable>(&self, signed: &'a Signed<T>) -> Result<&'a T, SignatureError> {
         let signature = ed25519_dalek::Signature::from_components(signed.signature[0], signed.signature[1]);
-        match (self.current.verify_strict(&encode_signed_message(&signed.payload), &signature), self.previous) {
+        match (self.current.verify_strict(&encode_signed_message(signed), &signature), self.previous) {
             (Ok(()), _) => Ok(&signed.payload),
             (Err(_), Some(previous)) => Self::from_bytes(previous)?.verify(signed),
             (Err(_), None) => Err(SignatureError::InvalidSignature { domain: T::DOMAIN }),
@@ -128,8 +146,8 @@ impl VerifyingKey {
     }
 }
 
-fn encode_signed_message<T: Signable>(payload: &T) -> Vec<u8> {
-    [T::DOMAIN.as_bytes(), &[0], &payload.encode_payload()].concat()
+fn encode_signed_message<T: Signable>(signed: &Signed<T>) -> Vec<u8> {
+    [T::DOMAIN.as_bytes(), &[0], &T::encode_payload(signed)].concat()
 }
 
 impl Serialize for SigningKey {

@@ -1,7 +1,8 @@
 //! Manifests, signatures and hashes.
 
 use xorcast_coding::*;
-use xorcast_proto::{Geometry, Manifest, Signed};
+use xorcast_proto::cbor::{decode_cbor, encode_cbor};
+use xorcast_proto::{FillGrant, Geometry, Manifest, PhoneId, Signed, Timestamp};
 
 const GEOMETRY: Geometry = Geometry { symbol_bytes: 64, stripe_count: 2 };
 
@@ -32,14 +33,38 @@ fn altered_forged_and_substituted_manifests_are_refused() {
 
 #[test]
 fn signature_is_invalid_for_another_type_with_the_same_encoding() {
-    #[derive(serde::Serialize)]
     struct Wrapper(Manifest);
     impl Signable for Wrapper {
         const DOMAIN: &'static str = "test";
+
+        fn encode_payload(signed: &Signed<Self>) -> Vec<u8> {
+            encode_manifest(&signed.payload.0)
+        }
     }
     let key = SigningKey::generate();
-    let Signed { payload, signature } = key.sign(build_manifest(&[1], GEOMETRY, None).unwrap());
-    assert!(key.verifying_key().verify(&Signed { payload: Wrapper(payload), signature }).is_err());
+    let Signed { payload, signature, .. } = key.sign(build_manifest(&[1], GEOMETRY, None).unwrap());
+    assert!(key.verifying_key().verify(&Signed::new(Wrapper(payload), signature)).is_err());
+}
+
+#[test]
+fn grant_with_an_unknown_field_stays_valid_through_a_relay_until_it_is_modified() {
+    #[derive(PartialEq, minicbor::Encode, minicbor::Decode)]
+    struct LaterFillGrant(#[n(0)] u64, #[n(1)] u64, #[n(2)] u64, #[n(3)] String);
+    impl Signable for LaterFillGrant {
+        const DOMAIN: &'static str = FillGrant::DOMAIN;
+
+        fn encode_payload(signed: &Signed<Self>) -> Vec<u8> {
+            signed.encode_payload().into_owned()
+        }
+    }
+    let key = SigningKey::generate();
+    let bytes = encode_cbor(&key.sign(LaterFillGrant(6, 300, 8, "new".into())));
+    let mut received: Signed<FillGrant> = decode_cbor(&bytes).unwrap().unwrap();
+    let expected = FillGrant { phone: PhoneId(6), byte_count: 300, expires_at: Timestamp(8) };
+    assert_eq!(key.verifying_key().verify(&received), Ok(&expected));
+    assert_eq!(encode_cbor(&received), bytes);
+    received.payload.byte_count += 1;
+    assert!(key.verifying_key().verify(&received).is_err());
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use xorcast_coding::{SigningKey, VerifyingKey};
 use xorcast_proto::{
     CellId, CoordinatorMessage, Epoch, PhoneId, PhoneMessage, ReplicaIndex, Timestamp, VenueParameters,
@@ -116,14 +116,19 @@ pub struct OwnershipView {
 }
 
 /// What a replica tells the others about a cell that it plans.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct PlannerSummary {
+    #[n(0)]
     pub epoch: Epoch,
+    #[n(1)]
     pub phone_count: u32,
+    #[n(2)]
     pub has_open_requests: bool,
     /// Phones have just answered the planner.
+    #[n(3)]
     pub is_answered: bool,
     /// The replica is unavailable, and waits for a successor.
+    #[n(4)]
     pub is_leaving: bool,
 }
 
@@ -165,24 +170,36 @@ pub enum ReplicaInput {
 }
 
 /// The failure detector's message between replicas.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Heartbeat {
+    #[n(0)]
     pub sender: ReplicaIndex,
     /// Differs between the sender's processes.
+    #[n(1)]
     pub(crate) started_at: Timestamp,
+    #[n(2)]
     pub(crate) sent_at: Timestamp,
     /// `sent_at` of the newest heartbeat that the sender has from the receiver.
+    #[n(3)]
     pub(crate) acknowledged: Option<Timestamp>,
     /// Among the sender and the replicas that it reaches, those that are available and reach a majority.
+    #[n(4)]
     pub(crate) eligible_replicas: Vec<ReplicaIndex>,
+    #[n(5)]
     pub(crate) is_leader: bool,
     /// The sender has recently had a [`ReplicaInput::Overloaded`].
+    #[n(6)]
     pub(crate) is_overloaded: bool,
     /// The sender is the leader, or exchanges heartbeats with it.
+    #[n(7)]
     pub(crate) reaches_leader: bool,
     /// The origins whose reports the sender receives.
+    #[cbor(n(8), with = "minicbor::bytes")]
     pub(crate) reporting_origins: Vec<u8>,
+    #[n(9)]
     pub(crate) planners: BTreeMap<CellId, PlannerSummary>,
+    #[n(10)]
     pub(crate) lost_connections: Option<LostConnectionBatch>,
+    #[n(11)]
     pub(crate) commit_status: CommitStatus,
 }

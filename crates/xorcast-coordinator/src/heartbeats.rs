@@ -7,9 +7,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 use xorcast_control::Heartbeat;
@@ -31,17 +31,22 @@ const RECEIPT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A heartbeat uses the connection at least this often, so that the receiver does not close it as idle.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(5);
 
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 struct HeartbeatMessage {
+    #[n(0)]
     heartbeat: Option<Heartbeat>,
+    #[n(1)]
     sent_at: Timestamp,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 struct Receipt {
     /// The receiver's working links, or 0 if it is not ready.
+    #[n(0)]
     link_count: usize,
+    #[n(1)]
     majority_round_trip_time: Option<Duration>,
+    #[n(2)]
     heartbeat_sent_at: Timestamp,
 }
 

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::Histogram;
-use serde::Serialize;
 use xorcast_net::{DATAGRAM_OVERHEAD_BYTES, LENGTH_PREFIX_BYTES};
+use xorcast_proto::cbor::{EncodeCbor, count_cbor_bytes};
 
 use crate::phone_table::Transport;
 
@@ -27,7 +27,7 @@ pub struct Traffic {
 }
 
 impl Traffic {
-    pub fn record_message<'a, T: Serialize>(&self, message: &'a T, transport: Transport)
+    pub fn record_message<'a, T: EncodeCbor>(&self, message: &'a T, transport: Transport)
     where
         &'a T: Into<&'static str>,
     {
@@ -38,7 +38,7 @@ impl Traffic {
         self.message_count.inc();
         self.counts_by_kind.lock().entry(message.into()).or_default().inc();
         self.datagram_count.inc_by((transport == Transport::Datagram).into());
-        self.byte_count.inc_by((overhead_bytes + postcard::serialized_size(message).unwrap_or_default()) as u64);
+        self.byte_count.inc_by((overhead_bytes + count_cbor_bytes(message)) as u64);
     }
 }
 

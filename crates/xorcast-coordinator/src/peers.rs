@@ -4,12 +4,12 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use minicbor::{Decode, Encode};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use xorcast_net::{Address, ClusterConfig, ConfigError, Connector, MessageReader, MessageWriter, TlsIdentity};
 use xorcast_proto::ReplicaIndex;
+use xorcast_proto::cbor::DecodeCbor;
 
 /// Limit on one message between replicas. The largest message is a snapshot.
 pub const MAX_PEER_MESSAGE_BYTES: usize = 1 << 30;
@@ -20,19 +20,26 @@ pub const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 pub type Connection = (MessageReader, MessageWriter);
 
 /// What a connection carries.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Encode, Decode)]
+#[cbor(index_only)]
 pub enum Channel {
+    #[n(0)]
     Raft,
+    #[n(1)]
     Heartbeat,
 }
 
 /// The first message of a connection.
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 pub struct Greeting {
+    #[n(0)]
     pub source: ReplicaIndex,
+    #[n(1)]
     target: ReplicaIndex,
+    #[n(2)]
     pub channel: Channel,
     /// The source's latest configuration, in TOML.
+    #[n(3)]
     config: String,
 }
 
@@ -140,6 +147,6 @@ fn get_address(config: &ClusterConfig, replica: ReplicaIndex) -> Option<&Address
 }
 
 /// Returns the next message. The timeout frees the connections of a replica that crashed without closing them.
-pub async fn receive_from_peer<T: DeserializeOwned>(reader: &mut MessageReader) -> io::Result<T> {
+pub async fn receive_from_peer<T: DecodeCbor>(reader: &mut MessageReader) -> io::Result<T> {
     tokio::time::timeout(IDLE_TIMEOUT, reader.receive()).await?.map_err(io::Error::other)
 }

@@ -119,7 +119,9 @@ async fn serve_connection(
     if !context.phones.insert_connection(phone, connection) {
         return;
     }
-    sender.send(&CoordinatorMessage::DatagramKey(key));
+    if reader.get_peer_protocol().capabilities.contains(xorcast_proto::Capability::Datagrams) {
+        sender.send(&CoordinatorMessage::DatagramKey(key));
+    }
     send_config(&context, &context.get_latest_config(), claims, &sender);
     context.deliver_session_outputs(&mut outputs).await;
     sender.send(&catalog.build_summary_message());

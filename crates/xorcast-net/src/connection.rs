@@ -1,48 +1,25 @@
-//! Authenticated message connections: TCP, TLS, then a handshake with the protocol version and a token.
+//! Authenticated message connections: TCP, TLS, then a handshake with the protocol versions, the capabilities and a token.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsConnector, client, server};
 use xorcast_coding::VerifyingKey;
-use xorcast_proto::wire::PROTOCOL_VERSION;
+use xorcast_proto::PeerProtocol;
 
 use crate::delay::delay_stream;
+use crate::handshake::{answer_hello, send_hello};
 use crate::{
     AcceptedStream, Address, Claims, ClusterConfig, ConfigError, ConnectionClass, MessageReader, MessageWriter,
-    ReceiveError, ServerRole, ServerTls, TlsIdentity, Token, TokenError, build_client_tls, build_server_tls,
-    get_timestamp, is_other_authority, read_message, split_stream, write_message,
+    ReceiveError, Rejection, ServerRole, ServerTls, TlsIdentity, Token, TokenError, build_client_tls, build_server_tls,
+    get_timestamp, is_other_authority, split_stream,
 };
 
 /// Both ends abandon a connection whose handshake takes longer.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-const MAX_HANDSHAKE_BYTES: usize = 512;
-
-/// The client's first message. Its encoding is the same in every protocol version.
-#[derive(Serialize, Deserialize)]
-struct Hello {
-    protocol_version: u16,
-    token: Option<Token>,
-}
-
-/// Why a handshake cannot succeed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum Rejection {
-    #[error("the client has protocol version {client_version} and the server has {server_version}")]
-    ProtocolVersion { client_version: u16, server_version: u16 },
-    #[error(transparent)]
-    Token(#[from] TokenError),
-    /// The client finds this itself, so no server sends it.
-    #[error(
-        "the configuration is outdated or of another cluster, and does not trust the server's certificate; \
-         get the current cluster.toml and a new token"
-    )]
-    OutdatedConfig,
-}
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConnectError {
@@ -55,6 +32,9 @@ pub enum ConnectError {
     /// A retry with the same configuration, token and program version fails again.
     #[error("the handshake was refused: {0}")]
     Rejected(Rejection),
+    /// Unlike `Rejected`, it may be temporary.
+    #[error("the handshake was refused for a reason that this release does not know")]
+    UnknownRejection,
 }
 
 /// Opens connections to servers of one role. Cheap to clone.
@@ -97,30 +77,32 @@ impl Connector {
                 socket2::SockRef::from(&stream).set_tcp_keepalive(&crate::address::PHONE_KEEPALIVE)?;
             }
             if self.emulated_rtt.is_zero() {
-                return Ok(split_stream(self.send_hello(stream).await?, max_message_bytes));
+                return Ok(split_connection(self.greet_server(stream).await?, max_message_bytes));
             }
             // The TCP handshake takes one round trip.
             tokio::time::sleep(self.emulated_rtt).await;
-            Ok(split_stream(self.send_hello(delay_stream(stream, self.emulated_rtt / 2)).await?, max_message_bytes))
+            Ok(split_connection(
+                self.greet_server(delay_stream(stream, self.emulated_rtt / 2)).await?,
+                max_message_bytes,
+            ))
         })
         .await
     }
 
     /// Like [`Self::connect`], but returns the TLS stream and adds no emulated round trip time.
     pub async fn connect_stream(&self, address: &Address) -> Result<client::TlsStream<TcpStream>, ConnectError> {
-        run_handshake(async { self.send_hello(address.connect().await?).await }).await
+        run_handshake(async { Ok(self.greet_server(address.connect().await?).await?.0) }).await
     }
 
-    async fn send_hello<S>(&self, stream: S) -> Result<client::TlsStream<S>, ConnectError>
+    async fn greet_server<S>(&self, stream: S) -> Result<(client::TlsStream<S>, PeerProtocol), ConnectError>
     where
         S: AsyncRead + AsyncWrite + Unpin,
     {
         let mut stream = self.tls.connect(self.role.get_server_name(), stream).await.map_err(|error| {
             if is_other_authority(&error) { ConnectError::Rejected(Rejection::OutdatedConfig) } else { error.into() }
         })?;
-        write_message(&mut stream, &Hello { protocol_version: PROTOCOL_VERSION, token: self.token.clone() }).await?;
-        let verdict: Result<(), Rejection> = read_message(&mut stream, MAX_HANDSHAKE_BYTES).await?;
-        verdict.map(|()| stream).map_err(ConnectError::Rejected)
+        let protocol = send_hello(&mut stream, self.token.clone()).await?;
+        Ok((stream, protocol))
     }
 }
 
@@ -144,8 +126,8 @@ impl Acceptor {
         max_message_bytes: usize,
         authorize: impl FnOnce(Claims) -> Result<T, TokenError>,
     ) -> Result<(T, MessageReader, MessageWriter), ConnectError> {
-        let (identity, stream) = self.accept_stream(stream, authorize).await?;
-        let (reader, writer) = split_stream(stream, max_message_bytes);
+        let (identity, stream) = self.authenticate_client(stream.into(), authorize).await?;
+        let (reader, writer) = split_connection(stream, max_message_bytes);
         Ok((identity, reader, writer))
     }
 
@@ -155,10 +137,19 @@ impl Acceptor {
         stream: impl Into<AcceptedStream>,
         authorize: impl FnOnce(Claims) -> Result<T, TokenError>,
     ) -> Result<(T, server::TlsStream<AcceptedStream>), ConnectError> {
+        let (identity, (stream, _)) = self.authenticate_client(stream.into(), authorize).await?;
+        Ok((identity, stream))
+    }
+
+    async fn authenticate_client<T>(
+        &self,
+        stream: AcceptedStream,
+        authorize: impl FnOnce(Claims) -> Result<T, TokenError>,
+    ) -> Result<(T, (server::TlsStream<AcceptedStream>, PeerProtocol)), ConnectError> {
         let check_token = |token: Option<Token>| {
             authorize(token.ok_or(TokenError::Missing)?.verify(&self.token_key, get_timestamp())?)
         };
-        run_handshake(answer_hello(&self.tls, stream.into(), check_token)).await
+        run_handshake(accept_client(&self.tls, stream, check_token)).await
     }
 }
 
@@ -176,8 +167,8 @@ impl ReplicaAcceptor {
         stream: impl Into<AcceptedStream>,
         max_message_bytes: usize,
     ) -> Result<(MessageReader, MessageWriter), ConnectError> {
-        let ((), stream) = run_handshake(answer_hello(&self.0, stream.into(), |_| Ok(()))).await?;
-        Ok(split_stream(stream, max_message_bytes))
+        let ((), stream) = run_handshake(accept_client(&self.0, stream.into(), |_| Ok(()))).await?;
+        Ok(split_connection(stream, max_message_bytes))
     }
 }
 
@@ -188,19 +179,26 @@ fn run_handshake<T>(
     Box::pin(async { tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| ConnectError::Timeout)? })
 }
 
-async fn answer_hello<T>(
+async fn accept_client<T>(
     tls: &ServerTls,
     stream: AcceptedStream,
     check_token: impl FnOnce(Option<Token>) -> Result<T, TokenError>,
-) -> Result<(T, server::TlsStream<AcceptedStream>), ConnectError> {
+) -> Result<(T, (server::TlsStream<AcceptedStream>, PeerProtocol)), ConnectError> {
     let connection = stream.get_connection();
     let mut stream = tls.accept_tls(stream).await?;
-    let hello: Hello = read_message(&mut stream, MAX_HANDSHAKE_BYTES).await?;
-    let verdict = match hello.protocol_version {
-        PROTOCOL_VERSION => check_token(hello.token).map_err(Rejection::Token),
-        client_version => Err(Rejection::ProtocolVersion { client_version, server_version: PROTOCOL_VERSION }),
-    };
-    let response = verdict.as_ref().map(|_| connection.set_class(ConnectionClass::Active));
-    write_message(&mut stream, &response).await?;
-    Ok((verdict.map_err(ConnectError::Rejected)?, stream))
+    let admit_client = |token| check_token(token).inspect(|_| connection.set_class(ConnectionClass::Active));
+    let (identity, protocol) = answer_hello(&mut stream, admit_client).await?;
+    Ok((identity, (stream, protocol)))
+}
+
+fn split_connection<S>(
+    (stream, protocol): (S, PeerProtocol),
+    max_message_bytes: usize,
+) -> (MessageReader, MessageWriter)
+where
+    S: AsyncRead + AsyncWrite + Send + Sync + 'static,
+{
+    let (mut reader, writer) = split_stream(stream, max_message_bytes);
+    reader.peer_protocol = protocol;
+    (reader, writer)
 }

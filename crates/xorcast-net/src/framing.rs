@@ -1,15 +1,17 @@
-//! Messages on a byte stream. Each is a 32-bit little-endian length followed by its postcard encoding.
+//! Messages on a byte stream. Each is a 32-bit little-endian length followed by its CBOR encoding.
+//!
+//! Readers skip the messages whose kind this release does not know.
 
 use std::io;
 use std::sync::{Arc, Mutex};
 
 use bytes::{Buf, BytesMut};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
-use xorcast_proto::wire::{DecodeError, decode_message, encode_message};
+use xorcast_proto::PeerProtocol;
+use xorcast_proto::cbor::{DecodeCbor, EncodeCbor, decode_cbor, encode_cbor};
+use xorcast_proto::wire::DecodeError;
 
 /// Bytes that framing adds to each message.
 pub const LENGTH_PREFIX_BYTES: usize = 4;
@@ -44,24 +46,39 @@ where
 }
 
 /// Reads one message and no byte after it, so that `stream` can change its protocol. Not cancel safe.
-pub async fn read_message<T: DeserializeOwned>(
+pub async fn read_message<T: DecodeCbor>(
     stream: &mut (impl AsyncRead + Unpin),
     max_message_bytes: usize,
 ) -> Result<T, ReceiveError> {
+    loop {
+        if let Some(message) = decode_cbor(&read_frame(stream, max_message_bytes).await?)? {
+            return Ok(message);
+        }
+    }
+}
+
+pub(crate) async fn read_frame(
+    stream: &mut (impl AsyncRead + Unpin),
+    max_message_bytes: usize,
+) -> Result<Vec<u8>, ReceiveError> {
     let byte_count = stream.read_u32_le().await.map_err(ReceiveError::from_read_error)? as usize;
     if byte_count > max_message_bytes {
         return Err(ReceiveError::TooLarge { byte_count, max_message_bytes });
     }
     let mut payload = vec![0; byte_count];
     stream.read_exact(&mut payload).await.map_err(ReceiveError::from_read_error)?;
-    Ok(decode_message(&payload)?)
+    Ok(payload)
 }
 
 /// Writes and flushes one message. Not cancel safe.
-pub async fn write_message<T: Serialize>(stream: &mut (impl AsyncWrite + Unpin), message: &T) -> io::Result<()> {
-    let mut frame = BytesMut::new();
-    append_frame(&mut frame, &encode_message(message));
-    stream.write_all(&frame).await?;
+pub async fn write_message<T: EncodeCbor>(stream: &mut (impl AsyncWrite + Unpin), message: &T) -> io::Result<()> {
+    write_frames(stream, &[encode_cbor(message)]).await
+}
+
+pub(crate) async fn write_frames(stream: &mut (impl AsyncWrite + Unpin), payloads: &[Vec<u8>]) -> io::Result<()> {
+    let mut frames = BytesMut::new();
+    payloads.iter().for_each(|payload| _ = append_frame(&mut frames, payload));
+    stream.write_all(&frames).await?;
     stream.flush().await
 }
 
@@ -69,15 +86,26 @@ pub struct MessageReader {
     stream: Box<dyn AsyncRead + Send + Sync + Unpin>,
     buffer: BytesMut,
     pub(crate) max_message_bytes: usize,
+    pub(crate) peer_protocol: PeerProtocol,
 }
 
 impl MessageReader {
     pub fn new(stream: impl AsyncRead + Send + Sync + Unpin + 'static, max_message_bytes: usize) -> Self {
-        Self { stream: Box::new(stream), buffer: BytesMut::new(), max_message_bytes }
+        Self {
+            stream: Box::new(stream),
+            buffer: BytesMut::new(),
+            max_message_bytes,
+            peer_protocol: PeerProtocol::default(),
+        }
+    }
+
+    /// Returns what the peer has announced in the handshake.
+    pub fn get_peer_protocol(&self) -> &PeerProtocol {
+        &self.peer_protocol
     }
 
     /// Returns the next message. Cancel safe. After an error, the caller closes the connection.
-    pub async fn receive<T: DeserializeOwned>(&mut self) -> Result<T, ReceiveError> {
+    pub async fn receive<T: DecodeCbor>(&mut self) -> Result<T, ReceiveError> {
         loop {
             if let Some(message) = self.take_buffered()? {
                 return Ok(message);
@@ -97,16 +125,20 @@ impl MessageReader {
     }
 
     /// Returns the next message if it has been read from the stream already.
-    pub fn take_buffered<T: DeserializeOwned>(&mut self) -> Result<Option<T>, ReceiveError> {
-        let frame_bytes = self.get_frame_bytes()?;
-        let Some(payload) = self.buffer.get(LENGTH_PREFIX_BYTES..frame_bytes) else { return Ok(None) };
-        let message = decode_message(payload)?;
-        self.buffer.advance(frame_bytes);
-        if frame_bytes > MIN_READ_BYTES && self.buffer.len() < MIN_READ_BYTES {
-            // An idle connection must not keep the memory of its largest message.
-            self.buffer = BytesMut::from(&self.buffer[..]);
+    pub fn take_buffered<T: DecodeCbor>(&mut self) -> Result<Option<T>, ReceiveError> {
+        loop {
+            let frame_bytes = self.get_frame_bytes()?;
+            let Some(payload) = self.buffer.get(LENGTH_PREFIX_BYTES..frame_bytes) else { return Ok(None) };
+            let message = decode_cbor(payload)?;
+            self.buffer.advance(frame_bytes);
+            if frame_bytes > MIN_READ_BYTES && self.buffer.len() < MIN_READ_BYTES {
+                // An idle connection must not keep the memory of its largest message.
+                self.buffer = BytesMut::from(&self.buffer[..]);
+            }
+            if message.is_some() {
+                return Ok(message);
+            }
         }
-        Ok(Some(message))
     }
 
     /// Returns the length of the next frame with its prefix, or of the prefix alone while that is incomplete.
@@ -130,8 +162,8 @@ impl MessageWriter {
     }
 
     /// Buffers `message` until [`Self::flush`], and returns its framed length.
-    pub fn enqueue<T: Serialize>(&mut self, message: &T) -> usize {
-        append_frame(&mut self.buffer, &encode_message(message))
+    pub fn enqueue<T: EncodeCbor>(&mut self, message: &T) -> usize {
+        append_frame(&mut self.buffer, &encode_cbor(message))
     }
 
     /// Writes the buffered messages. Cancel safe.
@@ -141,7 +173,7 @@ impl MessageWriter {
         self.stream.flush().await
     }
 
-    pub async fn send<T: Serialize>(&mut self, message: &T) -> io::Result<()> {
+    pub async fn send<T: EncodeCbor>(&mut self, message: &T) -> io::Result<()> {
         self.enqueue(message);
         self.flush().await
     }
@@ -176,8 +208,8 @@ pub struct MessageSender {
 
 impl MessageSender {
     /// Queues `message`. Returns `false` if the sender is closed; a full queue closes it.
-    pub fn send<T: Serialize>(&self, message: &T) -> bool {
-        let payload = encode_message(message);
+    pub fn send<T: EncodeCbor>(&self, message: &T) -> bool {
+        let payload = encode_cbor(message);
         let mut queue = self.queue.lock().expect("no holder of the queue panics");
         if queue.len() > self.max_queue_bytes {
             self.close();

@@ -11,8 +11,8 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_rustls::server::TlsStream;
+use xorcast_proto::PROTOCOL_VERSION;
 use xorcast_proto::Timestamp;
-use xorcast_proto::wire::PROTOCOL_VERSION;
 
 use crate::{
     AcceptPolicy, AcceptedStream, Claims, ClientAddress, ClusterConfig, ConfigError, ConnectionHandle,

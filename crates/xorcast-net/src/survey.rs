@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
+use xorcast_proto::PROTOCOL_VERSION;
 use xorcast_proto::Timestamp;
 pub use xorcast_proto::timing::MAX_CLOCK_OFFSET_S;
-use xorcast_proto::wire::PROTOCOL_VERSION;
 
 use crate::{
     Address, ClusterConfig, ConfigError, ServerRole, build_https_client, get_timestamp, is_other_authority,

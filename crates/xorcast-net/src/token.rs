@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use minicbor::{Decode, Encode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xorcast_coding::{Signable, SigningKey, VerifyingKey};
@@ -64,10 +65,18 @@ struct GroupClaims(Claims, u64);
 
 impl Signable for GroupClaims {
     const DOMAIN: &'static str = "xorcast token v2";
+
+    fn encode_payload(signed: &Signed<Self>) -> Vec<u8> {
+        encode_message(&signed.payload)
+    }
 }
 
 impl Signable for Claims {
     const DOMAIN: &'static str = "xorcast token v1";
+
+    fn encode_payload(signed: &Signed<Self>) -> Vec<u8> {
+        encode_message(&signed.payload)
+    }
 }
 
 impl Claims {
@@ -108,19 +117,26 @@ impl Claims {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, thiserror::Error)]
+#[cbor(index_only)]
 pub enum TokenError {
     #[error("the request has no bearer token")]
+    #[n(0)]
     Missing,
     #[error("the token is malformed")]
+    #[n(1)]
     Malformed,
     #[error("the token was not issued by this cluster, or its key has been retired")]
+    #[n(2)]
     InvalidSignature,
     #[error("the token has expired")]
+    #[n(3)]
     Expired,
     #[error("the token has been revoked")]
+    #[n(4)]
     Revoked,
     #[error("the token's scope does not permit this operation")]
+    #[n(5)]
     WrongScope,
 }
 

@@ -3,8 +3,10 @@
 use std::time::{Duration, Instant};
 
 use axum::http::{HeaderMap, StatusCode};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use xorcast_net::*;
-use xorcast_proto::{PhoneId, VenueParameters};
+use xorcast_proto::cbor::encode_cbor;
+use xorcast_proto::{Capabilities, PeerProtocol, PhoneId, PhoneMessage, VenueParameters};
 
 const MAX_MESSAGE_BYTES: usize = 1 << 20;
 const PHONE: PhoneId = PhoneId(7);
@@ -144,16 +146,67 @@ async fn https_server_checks_the_token_scope() {
     assert!(build_loopback_client().get(format!("http://{address}/")).send().await.is_err());
 }
 
-/// The bytes are the first message of release 0.1.0, and the answer that it decodes as `Rejection::ProtocolVersion`.
-#[tokio::test]
-async fn client_with_protocol_version_1_is_told_both_versions() {
-    let setup = start_echo_server();
+fn join_frames(payloads: &[&[u8]]) -> Vec<u8> {
+    payloads.iter().flat_map(|payload| [&(payload.len() as u32).to_le_bytes(), *payload].concat()).collect()
+}
+
+/// Sends `payloads` after the TLS handshake, and asserts that the server's next frames are `expected`.
+async fn assert_handshake(setup: &ClusterSetup, payloads: &[&[u8]], expected: &[&[u8]]) {
     let tls = build_client_tls(&setup.config.trust, ServerRole::Coordinator, None).unwrap();
     let stream = setup.config.coordinators[0].phone_address.connect().await.unwrap();
     let connector = tokio_rustls::TlsConnector::from(std::sync::Arc::new(tls));
     let mut stream = connector.connect("localhost".try_into().unwrap(), stream).await.unwrap();
-    write_message(&mut stream, &[1u8, 0]).await.unwrap();
-    assert_eq!(read_message::<[u8; 4]>(&mut stream, 16).await.unwrap(), [1, 0, 1, 4]);
+    stream.write_all(&join_frames(payloads)).await.unwrap();
+    let mut answer = vec![0; join_frames(expected).len()];
+    stream.read_exact(&mut answer).await.unwrap();
+    assert_eq!(answer, join_frames(expected));
+}
+
+/// The bytes are the first message of release 0.1.0, and the answer that it decodes as `Rejection::ProtocolVersion`.
+#[tokio::test]
+async fn client_with_protocol_version_1_is_told_both_versions() {
+    assert_handshake(&start_echo_server(), &[&[1, 0]], &[&[1, 0, 1, 5]]).await;
+}
+
+#[tokio::test]
+async fn later_client_gets_the_highest_common_version_or_both_versions() {
+    let setup = start_echo_server();
+    let token = setup.issue_token(Scope::Phone(PHONE));
+    let encode_hello = |min_version: u16| encode_cbor(&(min_version, [0, 900], token.as_str(), "an unknown field"));
+    let acceptance = encode_cbor(&Ok::<_, ()>(PeerProtocol { version: 5, capabilities: Capabilities::list_own() }));
+    assert_handshake(&setup, &[&[9, 0], &encode_hello(5)], &[&[0], &acceptance]).await;
+    assert_handshake(&setup, &[&[9, 0], &encode_hello(7)], &[&[1, 0, 7, 5]]).await;
+    let (reader, _) = connect_phone(&setup, ServerRole::Coordinator, token).await.unwrap();
+    assert_eq!(reader.get_peer_protocol(), &PeerProtocol { version: 5, capabilities: Capabilities::list_own() });
+}
+
+#[tokio::test]
+async fn client_reads_the_rejections_of_earlier_and_later_servers() {
+    let setup = generate_setup();
+    let listener = setup.config.coordinators[0].phone_address.listen().unwrap();
+    let tls = tokio_rustls::TlsAcceptor::from(build_server_tls(&setup.coordinator.tls, None).unwrap());
+    let get_error = async |answer: &[&[u8]]| {
+        let server = async {
+            let mut stream = tls.accept(accept_connection(&listener).await.0).await.unwrap();
+            stream.write_all(&join_frames(answer)).await.unwrap();
+            stream
+        };
+        let client = connect_phone(&setup, ServerRole::Coordinator, setup.issue_token(Scope::Phone(PHONE)));
+        tokio::join!(server, client).1.err().unwrap()
+    };
+    let expected = Rejection::ProtocolVersion { client_version: 5, server_version: 4 };
+    assert!(matches!(get_error(&[&[1, 0, 5, 4]]).await, ConnectError::Rejected(actual) if actual == expected));
+    let unknown_rejection = encode_cbor(&Err::<(), _>((900, ["a field"])));
+    assert!(matches!(get_error(&[&[0], &unknown_rejection]).await, ConnectError::UnknownRejection));
+}
+
+#[tokio::test]
+async fn readers_skip_messages_of_unknown_kinds() {
+    let unknown = encode_cbor(&(900, ["a field"]));
+    let bytes = join_frames(&[&unknown, &unknown, &encode_cbor(&PhoneMessage::EndLease)]);
+    assert_eq!(read_message::<PhoneMessage>(&mut &bytes[..], 100).await.unwrap(), PhoneMessage::EndLease);
+    let mut reader = MessageReader::new(std::io::Cursor::new(bytes), 100);
+    assert_eq!(reader.receive::<PhoneMessage>().await.unwrap(), PhoneMessage::EndLease);
 }
 
 #[test]

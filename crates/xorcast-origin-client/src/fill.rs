@@ -319,7 +319,7 @@ impl<'a> FillVerifier<'a> {
             return false;
         };
         let payload = digest_piece_list(encoding_hash, digests);
-        digests.len() == self.pieces.len() && origin_key.verify(&Signed { payload, signature }).is_ok()
+        digests.len() == self.pieces.len() && origin_key.verify(&Signed::new(payload, signature)).is_ok()
     }
 
     /// `body_prefix` extends that of the previous call.

@@ -5,7 +5,7 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use reqwest::header::{HeaderMap, HeaderName};
 use xorcast_api::ErrorBody;
 use xorcast_coding::format_hash;
-use xorcast_proto::{FillGrant, Geometry, Hash, PieceIndex, Playback, Signed, wire};
+use xorcast_proto::{FillGrant, Geometry, Hash, PieceIndex, Playback, Signed, cbor};
 
 /// The start of an origin's error message for a clip that it does not store.
 pub const MISSING_CLIP_TEXT: &str = "the origin does not have clip";
@@ -102,11 +102,11 @@ pub fn parse_piece_list(segment: &str) -> Option<Vec<PieceIndex>> {
 }
 
 pub fn format_fill_grant(grant: &Signed<FillGrant>) -> String {
-    URL_SAFE_NO_PAD.encode(wire::encode_message(grant))
+    URL_SAFE_NO_PAD.encode(cbor::encode_cbor(grant))
 }
 
 pub fn parse_fill_grant(header_value: &[u8]) -> Option<Signed<FillGrant>> {
-    wire::decode_message(&URL_SAFE_NO_PAD.decode(header_value).ok()?).ok()
+    cbor::decode_cbor(&URL_SAFE_NO_PAD.decode(header_value).ok()?).ok()?
 }
 
 /// Returns a successful response, or the origin's error message, or the root cause of a transport error.

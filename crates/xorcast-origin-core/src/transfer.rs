@@ -10,8 +10,8 @@ use crate::redirect::RedirectKey;
 use crate::selection::Selection;
 use crate::{ClipPieces, ConnectionId, OriginOutput};
 
-/// A message's length prefix (4), variant (1), fetch ID (up to 10), offset (up to 3) and data length (up to 3).
-const MESSAGE_HEADER_BYTES: u64 = 21;
+/// A message's length prefix (4), kind (3), fetch ID (up to 9), offset (up to 3) and data length (up to 5).
+const MESSAGE_HEADER_BYTES: u64 = 24;
 /// A TLS 1.3 record's header, content type and authentication tag.
 const TLS_RECORD_OVERHEAD_BYTES: u64 = 22;
 const TLS_RECORD_BYTES: u64 = 16_384;

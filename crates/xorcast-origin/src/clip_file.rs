@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use xorcast_coding::{ManifestError, Signable, get_stripe_range, hash_bytes, hash_encoding};
+use xorcast_coding::{ManifestError, encode_manifest, get_stripe_range, hash_bytes, hash_encoding};
 use xorcast_coding::{validate_clip_size, validate_manifest};
 use xorcast_proto::{Geometry, Hash, Manifest, Playback, count_code_pieces};
 
@@ -50,7 +50,7 @@ pub fn draft_manifest(
 
 pub fn count_file_bytes(manifest: &Manifest) -> u64 {
     let piece_bytes = u64::from(manifest.source_piece_count) * manifest.geometry.piece_bytes();
-    LENGTH_BYTES + manifest.encode_payload().len() as u64 + piece_bytes
+    LENGTH_BYTES + encode_manifest(manifest).len() as u64 + piece_bytes
 }
 
 fn parse_header(header: &[u8]) -> Option<Manifest> {
@@ -79,12 +79,13 @@ impl ClipFile {
 
     /// Writes the file for the published bytes in `content` to `output`, and computes the stripe hashes of `manifest`.
     pub fn write(manifest: Manifest, content: &Region, output: &Region) -> io::Result<Self> {
-        let header_bytes = manifest.encode_payload().len();
+        let header_bytes = encode_manifest(&manifest).len();
         let mut file = Self { manifest, pieces: output.skip_bytes(LENGTH_BYTES + header_bytes as u64) };
         let segments = 0..file.manifest.list_segments().len();
         let hashes: io::Result<Vec<_>> = segments.map(|segment| file.write_segment(segment, content)).collect();
         file.manifest.stripe_hashes = hashes?.concat();
-        output.write_bytes(0, &[&(header_bytes as u32).to_le_bytes(), &file.manifest.encode_payload()[..]].concat())?;
+        output
+            .write_bytes(0, &[&(header_bytes as u32).to_le_bytes(), &encode_manifest(&file.manifest)[..]].concat())?;
         Ok(file)
     }
 

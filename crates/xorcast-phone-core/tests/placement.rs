@@ -196,7 +196,7 @@ impl Model {
             revision: self.revision,
             report_sequence: self.recorded_sequence,
             entries: self.assigned.iter().map(|(&content, &length)| build_entry(content, length)).collect(),
-            fill_grant: self.is_live.then_some(Signed { payload, signature: [[0; 32]; 2] }),
+            fill_grant: self.is_live.then_some(Signed::new(payload, [[0; 32]; 2])),
         }
     }
 

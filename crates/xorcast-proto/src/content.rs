@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use minicbor::{Decode, Encode};
 use serde::ser::SerializeStruct;
 use serde::{Deserialize, Serialize, Serializer};
 
@@ -11,31 +12,32 @@ use crate::{ContentId, Geometry, PerSegment, PieceIndex, PieceMap, Playback, Seg
 /// A BLAKE3 hash.
 pub type Hash = [u8; 32];
 
-/// A payload with an Ed25519 signature over its encoding. `xorcast-coding` signs and verifies it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Signed<T> {
-    pub payload: T,
-    /// The signature's `R` and `s` components.
-    pub signature: [[u8; 32]; 2],
-}
-
 /// What a receiver needs to decode and verify a clip. The origin signs it.
+///
+/// Stores hold that signature, so it covers the postcard encoding of exactly these fields.
 ///
 /// The *encoding hash*, which `xorcast-coding` derives from it, names the clip's pieces. It equals `clip_hash` if there
 /// is no `playback`.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize, Encode, Decode)]
 pub struct Manifest {
     /// The hash of the published file.
+    #[cbor(n(0), with = "minicbor::bytes")]
     pub clip_hash: Hash,
+    #[n(1)]
     pub size_bytes: u64,
+    #[n(2)]
     pub geometry: Geometry,
     /// `k`, the sum over the segments. Any `source_piece_count` symbols of a segment's stripe decode it.
+    #[n(3)]
     pub source_piece_count: u32,
     /// `n`: every piece index is below this. It equals [`count_code_pieces`] of `k`.
+    #[n(4)]
     pub code_piece_count: u32,
     /// Hash of each stripe's source symbols: all stripes of the first segment, then those of the next.
+    #[cbor(n(5), with = "crate::cbor::byte_arrays")]
     pub stripe_hashes: Vec<Hash>,
     /// `None` for content without a duration, which is one segment in file order.
+    #[n(6)]
     pub playback: Option<Playback>,
 }
 
@@ -121,12 +123,15 @@ impl Manifest {
 }
 
 /// One of the files of a clip version. Each has its own [`ContentId`] and manifest.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode)]
 #[serde(rename_all = "lowercase")]
+#[cbor(index_only)]
 pub enum Rendition {
     #[default]
+    #[n(0)]
     Original,
     /// A smaller file of the same duration, delivered when the original does not fit.
+    #[n(1)]
     Low,
 }
 
@@ -144,43 +149,68 @@ pub fn count_primary_pieces(source_piece_count: u32) -> u32 {
 }
 
 /// The family of role subsets that index a clip's pieces.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub enum SubsetFamily {
     /// Pseudo-random subsets of equal size, balanced over each `role_count` consecutive roles.
-    Balanced { role_count: u32 },
+    #[n(0)]
+    Balanced {
+        #[n(0)]
+        role_count: u32,
+    },
     /// Like `Balanced`, but every group of `group_size` consecutive roles is a copy of the first,
     /// and the sender and receivers of an XOR belong to one group.
-    Grouped { group_size: u32 },
+    #[n(1)]
+    Grouped {
+        #[n(0)]
+        group_size: u32,
+    },
     /// Every role draws its pieces independently.
+    #[n(2)]
     Random,
     /// All subsets of `subset_size` out of `role_count` roles.
-    Complete { role_count: u32, subset_size: u32 },
+    #[n(3)]
+    Complete {
+        #[n(0)]
+        role_count: u32,
+        #[n(1)]
+        subset_size: u32,
+    },
 }
 
 /// Defines each role's ordered list of pieces for one clip version. It never changes once a phone stores a piece.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct Layout {
     /// Also seeds the pseudo-random families.
+    #[n(0)]
     pub content: ContentId,
+    #[n(1)]
     pub source_piece_count: u32,
     /// Phones store pieces with indexes below this.
+    #[n(2)]
     pub placed_piece_count: u32,
+    #[n(3)]
     pub family: SubsetFamily,
 }
 
 /// Tells a phone to store the first `piece_count` pieces of its role's list.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct AssignmentEntry {
+    #[n(0)]
     pub layout: Layout,
+    #[cbor(n(1), with = "minicbor::bytes")]
     pub encoding_hash: Hash,
+    #[n(2)]
     pub piece_count: u32,
 }
 
 /// The pieces of one clip version that a phone has verified and synced: a prefix of its role's list, less exceptions.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Holding {
+    #[n(0)]
     pub content: ContentId,
+    #[n(1)]
     pub prefix_length: u32,
     /// Pieces of the prefix that the phone found damaged, in ascending order.
+    #[n(2)]
     pub retracted: Vec<PieceIndex>,
 }

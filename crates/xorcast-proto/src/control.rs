@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use strum::IntoStaticStr;
 
@@ -35,169 +36,328 @@ pub fn fits_phone_size_limit(source_piece_counts: impl IntoIterator<Item = u32>)
     counts.sum::<u64>() <= TYPICAL_SOURCE_PIECES * 17 / 2
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, IntoStaticStr)]
+#[derive(Clone, Debug, PartialEq, Encode, Decode, IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
 pub enum PhoneMessage {
     /// To any one replica, repeated at another until `Assignment` answers. Idempotent; also changes the quota.
-    Enrol { ticket_cell: CellId, quota_bytes: u64, options: EnrolmentOptions },
+    #[n(0)]
+    Enrol {
+        #[n(0)]
+        ticket_cell: CellId,
+        #[n(1)]
+        quota_bytes: u64,
+        #[n(2)]
+        options: EnrolmentOptions,
+    },
     /// To any one replica, repeated at another until `PlacementRecorded` answers. A phone has one report in flight.
     /// Each holding replaces the record of its clip version. `sequence` increases, across restarts too, and the
     /// replicated state rejects a report that is older than the phone's last.
     /// With `is_full`, the holdings replace all of the phone's records.
-    ReportPlacement { sequence: u64, is_full: bool, holdings: Vec<Holding> },
+    #[n(1)]
+    ReportPlacement {
+        #[n(0)]
+        sequence: u64,
+        #[n(1)]
+        is_full: bool,
+        #[n(2)]
+        holdings: Vec<Holding>,
+    },
     /// To every replica on connecting and on each change; to the sender of `Probe` or `Announce`.
-    Status(PhoneStatus),
+    #[n(2)]
+    Status(#[n(0)] PhoneStatus),
     /// Answers a lease request while the phone shares. The lease runs from `requested_at`, the time in that request.
     /// `has_placement_budget` is false once placement may use no more of the phone's upload budget.
-    RenewLease { requested_at: Timestamp, has_placement_budget: bool },
+    #[n(3)]
+    RenewLease {
+        #[n(0)]
+        requested_at: Timestamp,
+        #[n(1)]
+        has_placement_budget: bool,
+    },
     /// To the planner; repeated to a new planner while undecided. `age` is the time since the fan's request.
     /// With `intact_pieces`, the phone has discarded an `Accepted` that assumed too small a deficit.
     /// With `allows_low_rendition`, the planner accepts the low rendition if the original does not fit.
+    #[n(4)]
     Request {
+        #[n(0)]
         serial: RequestSerial,
+        #[n(1)]
         clip_id: String,
+        #[n(2)]
         allows_low_rendition: bool,
+        #[n(3)]
         age: Duration,
+        #[n(4)]
         intact_pieces: Option<Box<IntactPieces>>,
     },
     /// To a new planner, after `Status`, for each accepted request. Also to the planner after a suspension of the phone.
     /// `time_left` is the time until the deadline on the phone's clock.
-    Resume { acceptance: Box<Signed<Acceptance>>, progress: Progress, was_suspended: bool, time_left: Duration },
+    #[n(5)]
+    Resume {
+        #[n(0)]
+        acceptance: Box<Signed<Acceptance>>,
+        #[n(1)]
+        progress: Progress,
+        #[n(2)]
+        was_suspended: bool,
+        #[n(3)]
+        time_left: Duration,
+    },
     /// To the planner, periodically for each accepted request until `Close`.
-    Progress(Progress),
+    #[n(6)]
+    Progress(#[n(0)] Progress),
     /// To the planner: the request is complete, cancelled, or unknown to the phone.
-    Close { serial: RequestSerial },
+    #[n(7)]
+    Close {
+        #[n(0)]
+        serial: RequestSerial,
+    },
     /// To the issuer of an order that has `is_result_requested`.
-    OrderResult { round: RoundTag, outcome: OrderOutcome },
+    #[n(8)]
+    OrderResult {
+        #[n(0)]
+        round: RoundTag,
+        #[n(1)]
+        outcome: OrderOutcome,
+    },
     /// To the planner, when the fetch of a grant ends. The phone holds the first `fetched_count` of its pieces.
     /// A `Progress` for each affected request follows at once.
-    FetchResult { grant: GrantSerial, fetched_count: u32 },
+    #[n(9)]
+    FetchResult {
+        #[n(0)]
+        grant: GrantSerial,
+        #[n(1)]
+        fetched_count: u32,
+    },
     /// To the planner: frames of these senders gave symbols that do not match the origin's hashes.
-    ReportSenders { serial: RequestSerial, senders: Vec<PhoneId> },
+    #[n(10)]
+    ReportSenders {
+        #[n(0)]
+        serial: RequestSerial,
+        #[n(1)]
+        senders: Vec<PhoneId>,
+    },
     /// To the other replicas, repeatedly, while a request waits and the planner (if any) does not reply.
-    PlannerUnresponsive { cell: CellId, epoch: Option<Epoch> },
+    #[n(11)]
+    PlannerUnresponsive {
+        #[n(0)]
+        cell: CellId,
+        #[n(1)]
+        epoch: Option<Epoch>,
+    },
     /// To a replica that used an epoch lower than `epoch`.
-    Superseded { cell: CellId, epoch: Epoch },
+    #[n(12)]
+    Superseded {
+        #[n(0)]
+        cell: CellId,
+        #[n(1)]
+        epoch: Epoch,
+    },
     /// To any one replica, repeated at another until `RequestsRecorded` answers. It holds the oldest unrecorded
     /// reports, and `sequence` is the number of the last one. No two runs of the app use the same numbers.
     /// `min_sent_at` is the phone's lower bound on the replicas' time at this transmission, or 0.
-    ReportRequests { sequence: u64, reports: Vec<RequestReport>, min_sent_at: Timestamp },
+    #[n(13)]
+    ReportRequests {
+        #[n(0)]
+        sequence: u64,
+        #[cbor(n(1), with = "crate::cbor::known_elements")]
+        reports: Vec<RequestReport>,
+        #[n(2)]
+        min_sent_at: Timestamp,
+    },
     /// Placement over the radio.
-    Fill(crate::FillReport),
+    #[n(14)]
+    Fill(#[n(0)] crate::FillReport),
     /// To any one replica, repeated at another until `Catalog` answers.
-    Catalog(CatalogRequest),
+    #[n(15)]
+    Catalog(#[n(0)] CatalogRequest),
     /// To the planner: the fan may soon request this clip. It is neither a request nor demand.
-    Prefetch { clip_id: String },
+    #[n(16)]
+    Prefetch {
+        #[n(0)]
+        clip_id: String,
+    },
     /// To the planner when the phone stops sharing, and to the issuer of each later order. Unlike the `Status` that
     /// follows it, it does not wait behind the connection's other messages or retransmissions.
+    #[n(17)]
     EndLease,
     /// Like `Enrol`, from a phone that has ended its fill. A live match's answer then has [`Assignment::kept_lengths`].
-    RefreshAssignment { ticket_cell: CellId, quota_bytes: u64, options: EnrolmentOptions },
+    #[n(18)]
+    RefreshAssignment {
+        #[n(0)]
+        ticket_cell: CellId,
+        #[n(1)]
+        quota_bytes: u64,
+        #[n(2)]
+        options: EnrolmentOptions,
+    },
     /// To a new planner, after the `Resume` messages: the sharer can send these pieces, which it has fetched under grants.
-    FetchedPieces { content: ContentId, pieces: PieceSet },
+    #[n(19)]
+    FetchedPieces {
+        #[n(0)]
+        content: ContentId,
+        #[n(1)]
+        pieces: PieceSet,
+    },
     /// Answers `ProbeOrigins`: for each origin, whether the phone has connected.
-    ReachedOrigins(Vec<bool>),
+    #[n(20)]
+    ReachedOrigins(#[n(0)] Vec<bool>),
     /// Answers `Ping`.
-    Pong { cell: CellId },
+    #[n(21)]
+    Pong {
+        #[n(0)]
+        cell: CellId,
+    },
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, IntoStaticStr)]
+#[derive(Clone, Debug, PartialEq, Encode, Decode, IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
 pub enum CoordinatorMessage {
     /// The phone's whole assignment. The phone evicts what is not in it.
-    Assignment(Box<Assignment>),
+    #[n(0)]
+    Assignment(#[n(0)] Box<Assignment>),
     /// Sent on connecting and on each change. A phone whose assignment is older sends `Enrol` again.
+    #[n(1)]
     AllocationChanged {
+        #[n(0)]
         revision: u64,
     },
     /// A majority has recorded the report.
+    #[n(2)]
     PlacementRecorded {
+        #[n(0)]
         sequence: u64,
     },
     /// The report is older than the phone's last recorded one, or the phone is not enrolled. If that report is still
     /// in flight, the phone enrols again and sends a full report with a sequence above `report_sequence`.
+    #[n(3)]
     PlacementRejected {
+        #[n(0)]
         sequence: u64,
     },
     /// Asks for `Status`.
+    #[n(4)]
     Probe,
     /// The sender plans `cell`. Sent to all of the cell's phones at a takeover, and to each phone that arrives.
     /// Unless the epoch is superseded, the phone answers with `Status`, `RenewLease`, `Resume` and `Request` messages.
+    #[n(5)]
     Announce {
+        #[n(0)]
         cell: CellId,
+        #[n(1)]
         epoch: Epoch,
+        #[n(2)]
         sent_at: Timestamp,
     },
-    Accepted(Box<Accepted>),
+    #[n(6)]
+    Accepted(#[n(0)] Box<Accepted>),
+    #[n(7)]
     Refused {
+        #[n(0)]
         serial: RequestSerial,
+        #[n(1)]
         reason: RefusalReason,
+        #[n(2)]
         retry_after: Duration,
     },
     /// Answers each `Progress`. With `is_piece_set_requested`, the next `Progress` includes `pieces`.
+    #[n(8)]
     ProgressAck {
+        #[n(0)]
         epoch: Epoch,
+        #[n(1)]
         serial: RequestSerial,
+        #[n(2)]
         is_piece_set_requested: bool,
     },
-    Order(Order),
+    #[n(9)]
+    Order(#[n(0)] Order),
     /// Tells the phone to fetch `pieces` from an origin. They join its download of that clip version if it has one,
     /// and otherwise (only while it consents) its relay buffer. Later orders can name them.
+    #[n(10)]
     Fetch {
+        #[n(0)]
         grant: Box<Signed<Grant>>,
+        #[n(1)]
         pieces: Vec<PieceIndex>,
     },
     /// Another receiver has reported these senders. The phone checks their symbols against the origin's hashes
     /// now, while the bus has time to replace the wrong ones.
+    #[n(11)]
     SuspectSenders {
+        #[n(0)]
         senders: Vec<PhoneId>,
     },
     /// Answers a `Resume` that would make other requests late. The acceptance replaces one with an earlier deadline.
-    Rescheduled(Box<Signed<Acceptance>>),
+    #[n(12)]
+    Rescheduled(#[n(0)] Box<Signed<Acceptance>>),
     /// A majority has recorded the request reports up to `sequence`.
+    #[n(13)]
     RequestsRecorded {
+        #[n(0)]
         sequence: u64,
     },
     /// Placement over the radio.
-    Fill(crate::FillCommand),
-    Catalog(Box<CatalogMessage>),
+    #[n(14)]
+    Fill(#[n(0)] crate::FillCommand),
+    #[n(15)]
+    Catalog(#[n(0)] Box<CatalogMessage>),
     /// Sent on connecting and on each change, once the cluster has committed a configuration.
-    ConfigChanged(Box<ConfigUpdate>),
+    #[n(16)]
+    ConfigChanged(#[n(0)] Box<ConfigUpdate>),
     /// Asks for `RenewLease`, while the cell needs senders. With `is_retry`, earlier messages have had no answer.
+    #[n(17)]
     RequestLease {
+        #[n(0)]
         sent_at: Timestamp,
+        #[n(1)]
         is_retry: bool,
     },
     /// Sent on connecting.
-    DatagramKey(DatagramKey),
+    #[n(18)]
+    DatagramKey(#[n(0)] DatagramKey),
     /// Answers `Prefetch` for each rendition, unless the clip is unknown, the match is closed or the phone has exceeded its rate.
-    Prefetch(Box<crate::PrefetchGrant>),
+    #[n(19)]
+    Prefetch(#[n(0)] Box<crate::PrefetchGrant>),
     /// `replica` may have lost the phone's connection. The phone sends it `Status`, which ends a lost connection.
+    #[n(20)]
     CheckConnection {
+        #[n(0)]
         replica: crate::ReplicaIndex,
     },
     /// Applies until the next `Announce` or epoch.
-    SetProgressPace(ProgressPace),
+    #[n(21)]
+    SetProgressPace(#[n(0)] ProgressPace),
     /// Answers a `Resume` whose acceptance has a retired key, if the cluster has no record of the request. It then fails.
-    RenewalRejected(Box<Signed<Acceptance>>),
+    #[n(22)]
+    RenewalRejected(#[n(0)] Box<Signed<Acceptance>>),
     /// An order that the phone checks and executes after `delay`, which is at most [`crate::timing::MAX_ORDER_DELAY`].
+    #[n(23)]
     DelayedOrder {
+        #[n(0)]
         order: Order,
+        #[n(1)]
         delay: Duration,
     },
     /// The phone opens a connection to every origin's `fetch_address`, and answers after at most `timeout`.
+    #[n(24)]
     ProbeOrigins {
+        #[n(0)]
         timeout: Duration,
     },
     /// The phone answers with `Pong`. Unlike the answer to `Probe`, that causes no work for its cell.
+    #[n(25)]
     Ping,
     /// Answers a `ReportRequests` whose time in the network can decide the match of a request. The phone repeats it
     /// with a `min_sent_at` that it derives from `sent_at`.
+    #[n(26)]
     RepeatReports {
+        #[n(0)]
         sent_at: Timestamp,
     },
     /// Sent on connecting and on each change, while requests defer the next allocation.
-    ContentsRetired(Box<RetirementNotice>),
+    #[n(27)]
+    ContentsRetired(#[n(0)] Box<RetirementNotice>),
 }
 
 impl PhoneMessage {
@@ -235,7 +395,7 @@ impl CoordinatorMessage {
 }
 
 /// When a phone reports at [`crate::timing::MAX_PROGRESS_INTERVAL`]. It never does shortly before its final fetch.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, strum::FromRepr)]
 pub enum ProgressPace {
     /// Never.
     #[default]
@@ -246,67 +406,90 @@ pub enum ProgressPace {
     Minimal,
 }
 
+crate::impl_value_enum!(ProgressPace, Normal);
+
 /// Protects the datagrams that accompany one connection.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct DatagramKey {
+    #[n(0)]
     pub channel_id: u64,
+    #[cbor(n(1), with = "minicbor::bytes")]
     pub secret: [u8; 16],
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct ConfigUpdate {
     /// The text of `cluster.toml`.
+    #[n(0)]
     pub config: String,
     /// During a rotation, the phone's token under the new key.
+    #[n(1)]
     pub renewed_token: Option<String>,
 }
 
 /// The cached pieces of one clip version that the phone has just read and verified.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct IntactPieces {
+    #[n(0)]
     pub content: ContentId,
+    #[n(1)]
     pub pieces: PieceSet,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Assignment {
+    #[n(0)]
     pub role: Role,
+    #[n(1)]
     pub revision: u64,
     /// The `sequence` of the phone's last recorded report, or 0.
+    #[n(2)]
     pub report_sequence: u64,
     /// In download order.
+    #[cbor(n(3), with = "crate::cbor::known_elements")]
     pub entries: Vec<AssignmentEntry>,
     /// In the answer to `RefreshAssignment`, the piece counts of the versions before `first_live_content`, instead of
     /// their entries. They are a tenth of the size, and tell the phone what to evict but not how to download.
+    #[n(4)]
     pub kept_lengths: Vec<(ContentId, u32)>,
     /// The clip versions that were replaced or taken down and have left the allocation. The phone deletes its copies.
+    #[n(5)]
     pub retired_contents: Vec<Range<ContentId>>,
     /// Present during a live match.
+    #[n(6)]
     pub fill_grant: Option<Signed<FillGrant>>,
     /// Present during a live match. This and all later versions were published after its start.
+    #[n(7)]
     pub first_live_content: Option<ContentId>,
     /// The [`EnrolmentOptions::serial`] of the request that this answers.
+    #[n(8)]
     pub enrolment_serial: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct RetirementNotice {
     /// See [`Assignment::retired_contents`].
+    #[n(0)]
     pub retired_contents: Vec<Range<ContentId>>,
     /// The allocation's revision. An assignment with a later one supersedes the notice.
+    #[n(1)]
     pub revision: u64,
     /// The phone deletes its completed copies at once, and starts to evict its pieces at a random time within this one.
+    #[n(2)]
     pub max_delay: Duration,
 }
 
 /// What keeps an enrolment from costing the phone its cache.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct EnrolmentOptions {
     /// Increases with each request, so that the phone can ignore the answer to an earlier one.
+    #[n(0)]
     pub serial: u64,
     /// The role of the pieces that the phone stores. The phone keeps it, also if a restore has lost its enrolment.
+    #[n(1)]
     pub cached_role: Option<Role>,
     /// The phone cannot recognize an outdated assignment, so the replica answers only after a commit.
+    #[n(2)]
     pub needs_commit: bool,
 }
 
@@ -320,38 +503,53 @@ impl Assignment {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct PhoneStatus {
     /// The radio's cell, or the ticket's cell for a phone without a radio.
+    #[n(0)]
     pub cell: CellId,
+    #[n(1)]
     pub has_radio: bool,
+    #[n(2)]
     pub is_sharing: bool,
     /// The measured rate at which the phone decodes and verifies a clip, in MB/s.
+    #[n(3)]
     pub decode_mb_s: u32,
+    #[n(4)]
     pub offers: Vec<ClipOffer>,
 }
 
 /// A completed clip of which the phone can send every piece with an index below `piece_count`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct ClipOffer {
+    #[n(0)]
     pub content: ContentId,
+    #[n(1)]
     pub piece_count: u32,
     /// The phone deletes the clip one deadline after its last order, so admission must not count on its survival.
+    #[n(2)]
     pub is_evicted: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Accepted {
+    #[n(0)]
     pub acceptance: Signed<Acceptance>,
+    #[cbor(n(1), with = "crate::cbor::arc")]
     pub manifest: Arc<Signed<Manifest>>,
+    #[n(2)]
     pub media_type: MediaType,
     /// After completion, the phone encodes this many pieces (at least the source pieces) and sends a [`ClipOffer`].
+    #[n(3)]
     pub offer_piece_count: u32,
     /// The admission has reserved capacity for this many pieces. A phone that lacks more repeats its `Request`.
+    #[n(4)]
     pub admitted_deficit: u32,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, thiserror::Error)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, thiserror::Error, strum::FromRepr,
+)]
 pub enum RefusalReason {
     #[error("the clip is not in the catalog")]
     UnknownClip,
@@ -367,26 +565,36 @@ pub enum RefusalReason {
     RateLimited,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+crate::impl_value_enum!(RefusalReason, Unavailable);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Progress {
+    #[n(0)]
     pub serial: RequestSerial,
+    #[cbor(n(1), with = "crate::cbor::array_vec")]
     pub segments: PerSegment<SegmentProgress>,
     /// Frames with a term of this clip version, decodable or not, since the acceptance or the last `Resume`.
+    #[n(2)]
     pub frame_count: u32,
     /// Among those frames, the round that most recently appeared for the first time, and its frame count.
+    #[n(3)]
     pub latest_round: Option<(RoundTag, u32)>,
     /// The pieces of which the phone has more than half of the symbols. Always present in `Resume`.
     /// While no origin is usable, it holds the pieces of the least complete stripe instead.
+    #[n(4)]
     pub pieces: Option<PieceSet>,
     /// A lower bound on how long the phone has stalled, less the request's postponements, in milliseconds.
+    #[n(5)]
     pub stalled_ms: u32,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct SegmentProgress {
     /// Symbols that the least complete stripe lacks, including the surplus for a repair. 0 while the phone decodes.
+    #[n(0)]
     pub deficit: u32,
     /// Pieces that have arrived for grants whose `FetchResult` has not been sent. `deficit` reflects them.
+    #[n(1)]
     pub open_fetch_piece_count: u32,
 }
 
@@ -397,13 +605,17 @@ impl Progress {
 }
 
 /// Useful symbol bytes of one request, by source. Padding is not useful, so they add up to the clip's size.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct SourceBytes {
+    #[n(0)]
     pub cache: u64,
+    #[n(1)]
     pub origin: u64,
     /// From frames that combine two or more clips.
+    #[n(2)]
     pub xor: u64,
     /// From all other frames.
+    #[n(3)]
     pub plain: u64,
 }
 
@@ -423,23 +635,31 @@ impl SourceBytes {
 }
 
 /// An offer to transmit. The phone checks it against its own consent.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Order {
+    #[n(0)]
     pub cell: CellId,
+    #[n(1)]
     pub epoch: Epoch,
+    #[n(2)]
     pub round: RoundTag,
     /// The planner samples a few orders of each round to measure the bus and to detect crashed senders.
+    #[n(3)]
     pub is_result_requested: bool,
     /// The order serves no request, so the phone spends only the first half of its upload budget on it.
+    #[n(4)]
     pub is_placement: bool,
     /// The planner's time. The order expires [`crate::timing::LEASE_DURATION`] later.
+    #[n(5)]
     pub sent_at: Timestamp,
     /// If present, the order is also a `RequestLease` of this time.
+    #[n(6)]
     pub lease_requested_at: Option<Timestamp>,
+    #[cbor(n(7), with = "crate::cbor::compact")]
     pub transmissions: Vec<Transmission>,
 }
 
-/// The XOR of whole pieces, sent as one frame per stripe.
+/// The XOR of whole pieces, sent as one frame per stripe. Its encoding is compact, so it cannot get new fields.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Transmission {
     pub terms: Terms,
@@ -447,7 +667,7 @@ pub struct Transmission {
     pub addressee: Option<PhoneId>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
 pub enum OrderOutcome {
     /// The order's last frame has just left the radio, within [`crate::timing::MAX_RADIO_DELAY`] of the order's arrival.
     Sent,
@@ -458,3 +678,5 @@ pub enum OrderOutcome {
     /// Like `Sent`, but after a longer time.
     Delayed,
 }
+
+crate::impl_value_enum!(OrderOutcome, Declined);

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use crate::{ContentId, PhoneId, PieceIndex};
 
@@ -16,20 +16,40 @@ pub const FILL_RELAY_PIECES: usize = 128;
 /// A phone collects pieces of at most this many clip versions at once.
 pub const MAX_COLLECTIONS: usize = 8;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum FillReport {
     /// To every replica: the phone lacks assigned pieces of `contents`, and may store them. It replaces the last one.
     /// The phone ignores `wrong_senders`, whose frames have given pieces that do not match the origin's hashes.
-    Demand { contents: Vec<ContentId>, wrong_senders: Vec<PhoneId> },
+    #[n(0)]
+    Demand {
+        #[n(0)]
+        contents: Vec<ContentId>,
+        #[n(1)]
+        wrong_senders: Vec<PhoneId>,
+    },
     /// Answers [`FillCommand::Poll`]. The phone's radio is subscribed to `pieces`.
-    Missing { content: ContentId, pieces: Vec<PieceIndex> },
+    #[n(1)]
+    Missing {
+        #[n(0)]
+        content: ContentId,
+        #[n(1)]
+        pieces: Vec<PieceIndex>,
+    },
     /// To a new planner: the phone still has `pieces`, which an earlier planner had it fetch for a broadcast.
-    Fetched { content: ContentId, pieces: Vec<PieceIndex> },
+    #[n(2)]
+    Fetched {
+        #[n(0)]
+        content: ContentId,
+        #[n(1)]
+        pieces: Vec<PieceIndex>,
+    },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum FillCommand {
-    Poll(ContentId),
+    #[n(0)]
+    Poll(#[n(0)] ContentId),
     /// No phone of the cell can broadcast. The phone downloads its current assignment from the origin.
+    #[n(1)]
     UseOrigin,
 }

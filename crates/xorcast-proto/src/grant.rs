@@ -1,5 +1,6 @@
 //! Statements that the coordinator signs and the origin honors.
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{ContentId, GrantSerial, Hash, PerSegment, PhoneId, Rendition, RequestId, Signed, Timestamp};
@@ -11,21 +12,28 @@ pub const MAX_PREFETCH_PIECES: u32 = 128;
 ///
 /// The phone presents it to a new planner after a takeover or a move. It also lets the phone fetch symbol hashes and
 /// up to one copy of the clip at [`Priority::Rescue`]: for a repair, just before the deadline, or without a planner.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Acceptance {
+    #[n(0)]
     pub request: RequestId,
+    #[n(1)]
     pub content: ContentId,
     /// The clip's version, counted from 1.
+    #[n(2)]
     pub version: u32,
+    #[n(3)]
     pub rendition: Rendition,
+    #[cbor(n(4), with = "minicbor::bytes")]
     pub encoding_hash: Hash,
+    #[n(5)]
     pub deadline: Timestamp,
     /// Whether the admission has counted on the radio. Every planner then uses it, also after peering is turned off.
+    #[n(6)]
     pub has_peering: bool,
 }
 
 /// The origin serves priorities strictly in this order, and each priority in deadline order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, strum::FromRepr)]
 pub enum Priority {
     /// An accepted request needs the pieces to meet its deadline.
     Rescue,
@@ -37,35 +45,50 @@ pub enum Priority {
     Fill,
 }
 
+crate::impl_value_enum!(Priority, Spare);
+
 /// A planner's permission for one phone to fetch `piece_count` pieces of one clip.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Grant {
+    #[n(0)]
     pub phone: PhoneId,
+    #[n(1)]
     pub serial: GrantSerial,
+    #[n(2)]
     pub content: ContentId,
+    #[cbor(n(3), with = "minicbor::bytes")]
     pub encoding_hash: Hash,
+    #[n(4)]
     pub piece_count: u32,
+    #[n(5)]
     pub priority: Priority,
     /// The origin drops a fetch that it has not started by then, unless its priority is `Rescue`.
+    #[n(6)]
     pub deadline: Timestamp,
 }
 
 /// The coordinator's permission for one phone to download `byte_count` bytes of its assignment during a live match.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct FillGrant {
+    #[n(0)]
     pub phone: PhoneId,
+    #[n(1)]
     pub byte_count: u64,
+    #[n(2)]
     pub expires_at: Timestamp,
 }
 
 /// What a phone presents with a fetch.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum FetchAuthorization {
-    Grant(Signed<Grant>),
-    Acceptance(Signed<Acceptance>),
+    #[n(0)]
+    Grant(#[n(0)] Signed<Grant>),
+    #[n(1)]
+    Acceptance(#[n(0)] Signed<Acceptance>),
     /// Covers a further copy of the clip at [`Priority::Playback`], until the acceptance's deadline.
     /// The origin checks only whole pieces against its checksums, so the phone must verify a part of a piece.
-    Seek(Signed<Acceptance>),
+    #[n(2)]
+    Seek(#[n(0)] Signed<Acceptance>),
 }
 
 impl FetchAuthorization {
@@ -78,12 +101,16 @@ impl FetchAuthorization {
 }
 
 /// A planner's permission to fetch the start of one rendition of a current clip, which the phone has not requested.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct PrefetchGrant {
+    #[n(0)]
     pub clip_id: String,
+    #[n(1)]
     pub rendition: Rendition,
     /// For pieces of the first segment, at [`Priority::Spare`].
+    #[n(2)]
     pub grant: Signed<Grant>,
     /// The source piece count of each segment.
+    #[cbor(n(3), with = "crate::cbor::array_vec")]
     pub segment_piece_counts: PerSegment<u32>,
 }

@@ -1,13 +1,15 @@
 //! Identifiers.
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 macro_rules! define_id {
     ($(#[$attribute:meta])* $name:ident($integer:ty)) => {
         $(#[$attribute])*
-        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode)]
         #[serde(transparent)]
-        pub struct $name(pub $integer);
+        #[cbor(transparent)]
+        pub struct $name(#[n(0)] pub $integer);
 
         impl std::fmt::Display for $name {
             fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
@@ -57,16 +59,20 @@ pub type PieceIndex = u16;
 pub type StripeIndex = u16;
 
 /// A request, unique in the venue.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct RequestId {
+    #[n(0)]
     pub phone: PhoneId,
+    #[n(1)]
     pub serial: RequestSerial,
 }
 
 /// One replica's term as the planner of a cell. Phones obey the highest epoch of their cell.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct Epoch {
+    #[n(0)]
     pub counter: u64,
+    #[n(1)]
     pub replica: ReplicaIndex,
 }
 

@@ -3,6 +3,7 @@
 //! This crate holds data and its encoding only. Every other crate depends on it.
 
 mod catalog;
+pub mod cbor;
 mod content;
 mod control;
 mod fill;
@@ -12,11 +13,13 @@ pub mod hls_archive;
 mod ids;
 mod listing;
 mod media_type;
+mod negotiation;
 mod origin;
 mod parameters;
 mod piece_set;
 mod report;
 mod segment;
+mod signed;
 mod succession;
 mod time;
 pub mod timing;
@@ -32,10 +35,12 @@ pub use grant::*;
 pub use ids::*;
 pub use listing::*;
 pub use media_type::*;
+pub use negotiation::*;
 pub use origin::*;
 pub use parameters::*;
 pub use piece_set::*;
 pub use report::*;
 pub use segment::*;
+pub use signed::*;
 pub use succession::*;
 pub use time::*;

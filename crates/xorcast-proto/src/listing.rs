@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{ContentId, Hash, MediaType, PerSegment};
@@ -16,89 +17,131 @@ pub const LISTING_BUCKET_COUNT: usize = 64;
 pub type ListingDigest = [u8; 8];
 
 /// Phones store this encoding.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct ListedClip {
+    #[n(0)]
     pub clip_id: String,
+    #[n(1)]
     pub version: u32,
+    #[n(2)]
     pub title: Option<String>,
+    #[n(3)]
     pub duration: Option<Duration>,
+    #[n(4)]
     pub poster: Option<ListedPoster>,
+    #[n(5)]
     pub original: ListedFile,
+    #[n(6)]
     pub low_rendition: Option<ListedFile>,
     /// The versions up to this one have been taken down. A phone can miss the listing that lacks the clip.
+    #[n(7)]
     pub taken_down_version: u32,
     /// The content ID that the original had when this version was published.
+    #[n(8)]
     pub publication_index: u32,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct ListedFile {
+    #[n(0)]
     pub content: ContentId,
+    #[cbor(n(1), with = "minicbor::bytes")]
     pub clip_hash: Hash,
+    #[n(2)]
     pub size_bytes: u64,
+    #[n(3)]
     pub media_type: MediaType,
+    #[cbor(n(4), with = "crate::cbor::array_vec")]
     pub source_piece_counts: PerSegment<u32>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct ListedPoster {
+    #[cbor(n(0), with = "minicbor::bytes")]
     pub hash: Hash,
+    #[n(1)]
     pub size_bytes: u32,
+    #[n(2)]
     pub media_type: MediaType,
 }
 
 /// Orders the listings of different replicas. A restore from a backup raises `write_revision` too.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode)]
 pub struct ListingRevision {
+    #[n(0)]
     pub write_revision: u64,
+    #[n(1)]
     pub next_content: ContentId,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct ListingSummary {
+    #[n(0)]
     pub revision: ListingRevision,
     /// Of all buckets.
+    #[cbor(n(1), with = "minicbor::bytes")]
     pub digest: ListingDigest,
     /// During a match, a phone fetches only the posters that its app asks for.
+    #[n(2)]
     pub is_live: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum CatalogRequest {
     /// Has the digest of each of the phone's buckets.
-    Buckets(Vec<ListingDigest>),
-    Poster(Hash),
+    #[n(0)]
+    Buckets(#[cbor(n(0), with = "crate::cbor::byte_arrays")] Vec<ListingDigest>),
+    #[n(1)]
+    Poster(#[cbor(n(0), with = "minicbor::bytes")] Hash),
     /// A replica answers only after it has applied every write that committed before the request arrived.
+    #[n(2)]
     CommittedSummary {
+        #[n(0)]
         query_id: u64,
     },
     /// Asks whether a stored or a taken-down clip has the ID with this hash. It is answered like `CommittedSummary`.
+    #[n(3)]
     KnownClipId {
+        #[n(0)]
         query_id: u64,
+        #[cbor(n(1), with = "minicbor::bytes")]
         clip_id_hash: Hash,
     },
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum CatalogMessage {
     /// Sent on connecting and on each change.
-    Summary(ListingSummary),
+    #[n(0)]
+    Summary(#[n(0)] ListingSummary),
     /// The first few buckets that differ, each with its index. A bucket is the encoding of a `Vec<ListedClip>`.
+    #[n(1)]
     Buckets {
+        #[n(0)]
         summary: ListingSummary,
+        #[cbor(n(1), with = "crate::cbor::serde_value")]
         buckets: Vec<(u8, Bytes)>,
     },
     /// `data` is `None` if no current clip has this poster.
+    #[n(2)]
     Poster {
+        #[cbor(n(0), with = "minicbor::bytes")]
         hash: Hash,
+        #[cbor(n(1), with = "crate::cbor::serde_value")]
         data: Option<Bytes>,
     },
+    #[n(3)]
     CommittedSummary {
+        #[n(0)]
         query_id: u64,
+        #[n(1)]
         summary: ListingSummary,
     },
+    #[n(4)]
     KnownClipId {
+        #[n(0)]
         query_id: u64,
+        #[n(1)]
         is_known: bool,
     },
 }

@@ -18,7 +18,7 @@ macro_rules! define_media_types {
         /// The replicated state and the phones store a variant's index: append new variants.
         ///
         /// No variant is a format in which a browser runs scripts, so a clip cannot act as a page of the gateway.
-        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, strum::FromRepr)]
         pub enum MediaType {
             $($(#[$attribute])* #[serde(rename = $text)] $name,)*
         }
@@ -71,6 +71,8 @@ define_media_types! {
     Avif = "image/avif", Image, ["avif"];
     Heif = "image/heif", Image, ["heic", "heif"];
 }
+
+crate::impl_value_enum!(MediaType, Opaque);
 
 impl MediaType {
     /// Returns the usual file extension, without a dot.

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{FetchAuthorization, Hash, PieceIndex, StripeIndex};
@@ -17,14 +18,34 @@ pub type SymbolHashKey = [u8; 16];
 /// A truncated keyed hash of one symbol.
 pub type SymbolHash = [u8; 4];
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum FetchQuery {
     /// The symbols in `stripes` of each of `pieces`.
-    Symbols { pieces: Vec<PieceIndex>, stripes: Range<StripeIndex> },
+    #[n(0)]
+    Symbols {
+        #[n(0)]
+        pieces: Vec<PieceIndex>,
+        #[n(1)]
+        stripes: Range<StripeIndex>,
+    },
     /// The hashes of the symbols in `stripes` of each of `pieces`.
-    SymbolHashes { pieces: Vec<PieceIndex>, stripes: Range<StripeIndex>, key: SymbolHashKey },
+    #[n(1)]
+    SymbolHashes {
+        #[n(0)]
+        pieces: Vec<PieceIndex>,
+        #[n(1)]
+        stripes: Range<StripeIndex>,
+        #[cbor(n(2), with = "minicbor::bytes")]
+        key: SymbolHashKey,
+    },
     /// The hashes of the blocks of `stripe`, in the segment whose first source piece is `first_piece`.
-    BlockHashes { first_piece: PieceIndex, stripe: StripeIndex },
+    #[n(2)]
+    BlockHashes {
+        #[n(0)]
+        first_piece: PieceIndex,
+        #[n(1)]
+        stripe: StripeIndex,
+    },
 }
 
 impl FetchQuery {
@@ -47,35 +68,62 @@ impl FetchQuery {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum OriginRequest {
-    Fetch { id: FetchId, authorization: Box<FetchAuthorization>, query: FetchQuery },
-    Cancel { id: FetchId },
+    #[n(0)]
+    Fetch {
+        #[n(0)]
+        id: FetchId,
+        #[n(1)]
+        authorization: Box<FetchAuthorization>,
+        #[n(2)]
+        query: FetchQuery,
+    },
+    #[n(1)]
+    Cancel {
+        #[n(0)]
+        id: FetchId,
+    },
 }
 
 /// A fetch is answered in chunks, in the order of its `pieces`; it ends with the chunk that holds the last piece.
 /// A chunk starts at `pieces[offset]` and holds whole pieces, each with the queried stripes in ascending order.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum OriginResponse {
+    #[n(0)]
     Symbols {
+        #[n(0)]
         id: FetchId,
+        #[n(1)]
         offset: u32,
+        #[cbor(n(2), with = "crate::cbor::byte_string")]
         data: Bytes,
     },
+    #[n(1)]
     SymbolHashes {
+        #[n(0)]
         id: FetchId,
+        #[n(1)]
         offset: u32,
+        #[cbor(n(2), with = "crate::cbor::byte_arrays")]
         hashes: Vec<SymbolHash>,
     },
     /// The origin is running and the phone's fetches are queued.
+    #[n(2)]
     Keepalive,
+    #[n(3)]
     Rejected {
+        #[n(0)]
         id: FetchId,
+        #[n(1)]
         reason: FetchRejection,
     },
     /// The whole answer to [`FetchQuery::BlockHashes`].
+    #[n(4)]
     BlockHashes {
+        #[n(0)]
         id: FetchId,
+        #[cbor(n(1), with = "crate::cbor::byte_arrays")]
         hashes: Vec<Hash>,
     },
 }
@@ -92,7 +140,7 @@ impl OriginResponse {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, strum::FromRepr)]
 pub enum FetchRejection {
     #[error("the authorization has an invalid signature or names another phone")]
     Unauthorized,
@@ -107,6 +155,8 @@ pub enum FetchRejection {
     #[error("the origin cannot serve the fetch now")]
     Unavailable,
 }
+
+crate::impl_value_enum!(FetchRejection, Unavailable);
 
 /// What an origin signs when it hands over pieces for placement.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

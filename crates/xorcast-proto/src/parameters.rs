@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 const MAX_CELLS: u32 = 4096;
@@ -13,11 +14,13 @@ pub const MAX_SOURCE_PIECES: u32 = 32_768;
 pub const TYPICAL_SOURCE_PIECES: u64 = 2240;
 
 /// The venue's piece size.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Geometry {
     /// Payload bytes of one frame.
+    #[n(0)]
     pub symbol_bytes: u32,
     /// Symbols in one piece, which is also the number of stripes in a clip.
+    #[n(1)]
     pub stripe_count: u16,
 }
 

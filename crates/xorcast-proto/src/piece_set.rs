@@ -1,12 +1,14 @@
 //! A bitmap of piece indexes.
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::PieceIndex;
 
 /// A set of one clip version's pieces. Bit `i % 8` of byte `i / 8` stands for piece `i`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PieceSet(Vec<u8>);
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(transparent)]
+pub struct PieceSet(#[cbor(n(0), with = "minicbor::bytes")] Vec<u8>);
 
 impl PieceSet {
     pub fn insert(&mut self, piece: PieceIndex) {

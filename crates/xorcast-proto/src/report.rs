@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{CellId, RefusalReason, Rendition, RequestSerial, SourceBytes};
@@ -13,36 +14,50 @@ use crate::{CellId, RefusalReason, Rendition, RequestSerial, SourceBytes};
 /// Limit on the reports of one message.
 pub const MAX_REQUEST_REPORTS: usize = 32;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct RequestReport {
+    #[n(0)]
     pub serial: RequestSerial,
+    #[n(1)]
     pub clip_id: String,
     /// The phone's cell at the time of the request.
+    #[n(2)]
     pub cell: CellId,
+    #[n(3)]
     pub stage: RequestStage,
     /// The time from the request to this transmission of the report. It decides in which match the request counts.
+    #[n(4)]
     pub age_ms: u32,
 }
 
 /// A request reaches each stage at most once.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub enum RequestStage {
-    Refused(RefusalReason),
-    Accepted(Rendition),
+    #[n(0)]
+    Refused(#[n(0)] RefusalReason),
+    #[n(1)]
+    Accepted(#[n(0)] Rendition),
     /// The fan's deadline has passed, or the download has failed. A completion can follow.
+    #[n(2)]
     Late,
     /// The app has ended the request before it was late.
+    #[n(3)]
     Cancelled,
-    Completed(Completion),
+    #[n(4)]
+    Completed(#[n(0)] Completion),
 }
 
 /// Times count from the fan's request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Completion {
+    #[n(0)]
     pub rendition: Rendition,
+    #[n(1)]
     pub wait: Duration,
     /// The earliest time at which playback could begin and never stall. `None` if the request was late.
+    #[n(2)]
     pub startup: Option<Duration>,
+    #[n(3)]
     pub source_bytes: SourceBytes,
 }
 

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{Geometry, PieceIndex};
@@ -27,20 +28,25 @@ pub const SEGMENT_END_TIMES: [Duration; MAX_SEGMENTS - 1] = [
 pub type PerSegment<T> = ArrayVec<T, MAX_SEGMENTS>;
 
 /// The order in which a player reads a clip.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Playback {
+    #[n(0)]
     pub duration: Duration,
     /// A partition of the file's bytes. Their concatenation is the *stream*, which the segments divide.
     /// Splits between adjacent extents encode the seek points of an MPEG-TS clip (`xorcast_media::SeekPoints`).
+    #[n(1)]
     pub extents: Vec<Range<u64>>,
+    #[cbor(n(2), with = "crate::cbor::array_vec")]
     pub segments: PerSegment<Segment>,
 }
 
 /// Consecutive bytes of the stream. Only the last segment has padding.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Segment {
+    #[n(0)]
     pub source_piece_count: u32,
     /// The playback time at which a player first needs a byte of the segment.
+    #[n(1)]
     pub start_time: Duration,
 }
 

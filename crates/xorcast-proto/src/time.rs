@@ -3,15 +3,17 @@
 use std::ops::{Add, AddAssign, Sub};
 use std::time::Duration;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 /// Microseconds since the Unix epoch, or since an arbitrary start in the simulator.
 ///
 /// Coordinators and origins compare each other's timestamps, so their clocks must agree within about 100 ms.
 /// A phone's clock can have any offset: phones send durations, and never interpret a server's timestamp.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode)]
 #[serde(transparent)]
-pub struct Timestamp(pub u64);
+#[cbor(transparent)]
+pub struct Timestamp(#[n(0)] pub u64);
 
 impl Timestamp {
     /// Returns the first multiple of `interval` after this time. Periodic timers that use it share their wakeups.

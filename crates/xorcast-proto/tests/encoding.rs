@@ -1,13 +1,11 @@
-//! Fixed byte vectors and parser properties. A changed vector needs a new `PROTOCOL_VERSION`.
+//! Fixed byte vectors and parser properties. A vector may only gain fields at the end of an array.
 
 use std::fmt::Debug;
 use std::time::Duration;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
-use xorcast_proto::wire::{decode_message, encode_message};
+use xorcast_proto::cbor::{DecodeCbor, EncodeCbor, count_cbor_bytes, decode_cbor, encode_cbor};
 use xorcast_proto::*;
 
 const HASH: Hash = [0xaa; 32];
@@ -19,29 +17,33 @@ const PHONE: PhoneId = PhoneId(6);
 
 /// In `expected_hex`, `H` stands for the bytes of `HASH`.
 #[track_caller]
-fn assert_encoding<T: Serialize + DeserializeOwned + PartialEq + Debug>(message: T, expected_hex: &str) {
-    let bytes = encode_message(&message);
+fn assert_encoding<T: EncodeCbor + DecodeCbor + PartialEq + Debug>(message: T, expected_hex: &str) {
+    let bytes = encode_cbor(&message);
     assert_eq!(hex::encode(&bytes), expected_hex.replace(' ', "").replace('H', &hex::encode(HASH)), "{message:?}");
-    assert_eq!(decode_message::<T>(&bytes).unwrap(), message);
-    assert!((0..bytes.len()).all(|length| decode_message::<T>(&bytes[..length]).is_err()));
-    assert!(decode_message::<T>(&[&bytes[..], &[0]].concat()).is_err());
+    assert_eq!(decode_cbor::<T>(&bytes).unwrap().as_ref(), Some(&message));
+    assert_eq!(count_cbor_bytes(&message), bytes.len());
+    assert!((0..bytes.len()).all(|length| decode_cbor::<T>(&bytes[..length]).is_err()));
+    assert!(decode_cbor::<T>(&[&bytes[..], &[0]].concat()).is_err());
 }
 
 fn add_signature<T>(payload: T) -> Signed<T> {
-    Signed { payload, signature: [HASH; 2] }
+    Signed::new(payload, [HASH; 2])
 }
 
 #[test]
 fn phone_messages_match_their_vectors() {
     assert_encoding(
         PhoneMessage::Enrol { ticket_cell: CELL, quota_bytes: 300, options: Default::default() },
-        "00 03 ac02 000000",
+        "8200 83 03 19012c 8300f6f4",
     );
     let holdings = vec![Holding { content: CONTENT, prefix_length: 8, retracted: vec![7] }];
-    assert_encoding(PhoneMessage::ReportPlacement { sequence: 2, is_full: true, holdings }, "01 02 01 01 05 08 0107");
+    assert_encoding(
+        PhoneMessage::ReportPlacement { sequence: 2, is_full: true, holdings },
+        "8201 83 02 f5 81 8305088107",
+    );
     assert_encoding(
         PhoneMessage::RenewLease { requested_at: Timestamp(300), has_placement_budget: true },
-        "03 ac02 01",
+        "8203 82 19012c f5",
     );
     assert_encoding(
         PhoneMessage::Request {
@@ -51,27 +53,33 @@ fn phone_messages_match_their_vectors() {
             age: Duration::new(1, 2),
             intact_pieces: None,
         },
-        "04 04 02c3a9 01 0102 00",
+        "8204 84 04 62c3a9 f5 820102",
     );
-    assert_encoding(PhoneMessage::Close { serial: SERIAL }, "07 04");
-    assert_encoding(PhoneMessage::Superseded { cell: CELL, epoch: EPOCH }, "0c 03 0902");
-    assert_encoding(PieceSet::from_iter([0, 9]), "02 0102");
+    assert_encoding(PhoneMessage::Close { serial: SERIAL }, "8207 81 04");
+    assert_encoding(PhoneMessage::Superseded { cell: CELL, epoch: EPOCH }, "820c 82 03 820902");
+    assert_encoding(PieceSet::from_iter([0, 9]), "42 0102");
 }
 
 #[test]
 fn coordinator_messages_match_their_vectors() {
-    assert_encoding(CoordinatorMessage::Announce { cell: CELL, epoch: EPOCH, sent_at: Timestamp(7) }, "05 03 0902 07");
-    assert_encoding(CoordinatorMessage::RequestLease { sent_at: Timestamp(7), is_retry: true }, "11 07 01");
+    assert_encoding(
+        CoordinatorMessage::Announce { cell: CELL, epoch: EPOCH, sent_at: Timestamp(7) },
+        "8205 83 03 820902 07",
+    );
+    assert_encoding(CoordinatorMessage::RequestLease { sent_at: Timestamp(7), is_retry: true }, "8211 82 07 f5");
     let refusal =
         CoordinatorMessage::Refused { serial: SERIAL, reason: RefusalReason::Closed, retry_after: Duration::ZERO };
-    assert_encoding(refusal, "07 04 04 0000");
+    assert_encoding(refusal, "8207 83 04 04 820000");
     let terms = Terms::from_iter([Term { content: CONTENT, piece: 300 }]);
-    assert_encoding(Transmission { terms, addressee: Some(PHONE) }, "01 05 ac02 0106");
+    let transmissions = vec![Transmission { terms, addressee: Some(PHONE) }];
+    let order = Order { cell: CELL, epoch: EPOCH, round: RoundTag(1), transmissions, ..Order::default() };
+    assert_encoding(CoordinatorMessage::Order(order), "8209 81 88 03 820902 01 f4 f4 00 f6 47 01 01 05 ac02 0106");
 }
 
 #[test]
 fn config_update_matches_its_vectors() {
-    for (renewed_token, expected_hex) in [(None, "10 03613d31 00"), (Some("t".into()), "10 03613d31 010174")] {
+    for (renewed_token, expected_hex) in [(None, "8210 81 81 63613d31"), (Some("t".into()), "8210 81 82 63613d31 6174")]
+    {
         let update = ConfigUpdate { config: "a=1".into(), renewed_token };
         assert_encoding(CoordinatorMessage::ConfigChanged(Box::new(update)), expected_hex);
     }
@@ -81,14 +89,14 @@ fn config_update_matches_its_vectors() {
 fn delivery_messages_match_their_vectors() {
     let offers = vec![ClipOffer { content: CONTENT, piece_count: 8, is_evicted: false }];
     let status = PhoneStatus { cell: CELL, has_radio: true, is_sharing: false, decode_mb_s: 300, offers };
-    assert_encoding(PhoneMessage::Status(status), "02 03 01 00 ac02 01050800");
+    assert_encoding(PhoneMessage::Status(status), "8202 81 85 03 f5 f4 19012c 81830508f4");
     let segments = PerSegment::from_iter([SegmentProgress { deficit: 300, open_fetch_piece_count: 2 }]);
     let progress =
         Progress { serial: SERIAL, segments, frame_count: 7, latest_round: None, pieces: None, stalled_ms: 0 };
-    assert_encoding(PhoneMessage::Progress(progress), "06 04 01ac0202 07 00 00 00");
-    assert_encoding(PhoneMessage::FetchResult { grant: GrantSerial(4), fetched_count: 2 }, "09 04 02");
-    assert_encoding(PhoneMessage::ReportSenders { serial: SERIAL, senders: vec![PHONE] }, "0a 04 0106");
-    assert_encoding(CoordinatorMessage::SuspectSenders { senders: vec![PHONE] }, "0b 0106");
+    assert_encoding(PhoneMessage::Progress(progress), "8206 81 86 04 818219012c02 07 f6 f6 00");
+    assert_encoding(PhoneMessage::FetchResult { grant: GrantSerial(4), fetched_count: 2 }, "8209 82 04 02");
+    assert_encoding(PhoneMessage::ReportSenders { serial: SERIAL, senders: vec![PHONE] }, "820a 82 04 8106");
+    assert_encoding(CoordinatorMessage::SuspectSenders { senders: vec![PHONE] }, "820b 81 8106");
     let reports = vec![RequestReport {
         serial: SERIAL,
         clip_id: "a".into(),
@@ -98,25 +106,28 @@ fn delivery_messages_match_their_vectors() {
     }];
     assert_encoding(
         PhoneMessage::ReportRequests { sequence: 2, reports, min_sent_at: Timestamp(9) },
-        "0d 02 01 04 0161 03 0101 07 09",
+        "820d 83 02 81 85 04 6161 03 82018101 07 09",
     );
-    assert_encoding(CoordinatorMessage::RequestsRecorded { sequence: 2 }, "0d 02");
+    assert_encoding(CoordinatorMessage::RequestsRecorded { sequence: 2 }, "820d 81 02");
 }
 
 #[test]
 fn fill_and_catalog_messages_match_their_vectors() {
     let demand = FillReport::Demand { contents: vec![CONTENT], wrong_senders: vec![PHONE] };
-    assert_encoding(PhoneMessage::Fill(demand), "0e 00 0105 0106");
-    assert_encoding(PhoneMessage::Fill(FillReport::Missing { content: CONTENT, pieces: vec![300] }), "0e 01 05 01ac02");
-    assert_encoding(CoordinatorMessage::Fill(FillCommand::Poll(CONTENT)), "0e 00 05");
-    assert_encoding(PhoneMessage::Catalog(CatalogRequest::Poster(HASH)), "0f 01 H");
+    assert_encoding(PhoneMessage::Fill(demand), "820e 81 8200 82 8105 8106");
+    assert_encoding(
+        PhoneMessage::Fill(FillReport::Missing { content: CONTENT, pieces: vec![300] }),
+        "820e 81 8201 82 05 8119012c",
+    );
+    assert_encoding(CoordinatorMessage::Fill(FillCommand::Poll(CONTENT)), "820e 81 8200 81 05");
+    assert_encoding(PhoneMessage::Catalog(CatalogRequest::Poster(HASH)), "820f 81 8201 81 5820H");
     let revision = ListingRevision { next_content: CONTENT, write_revision: 2 };
     let summary = CatalogMessage::Summary(ListingSummary { revision, digest: [1; 8], is_live: true });
-    assert_encoding(CoordinatorMessage::Catalog(Box::new(summary)), "0f 00 0205 0101010101010101 01");
+    assert_encoding(CoordinatorMessage::Catalog(Box::new(summary)), "820f 81 8200 81 83 820205 480101010101010101 f5");
     let request = CatalogRequest::KnownClipId { query_id: 7, clip_id_hash: HASH };
-    assert_encoding(PhoneMessage::Catalog(request), "0f 03 07 H");
+    assert_encoding(PhoneMessage::Catalog(request), "820f 81 8203 82 07 5820H");
     let answer = CatalogMessage::KnownClipId { query_id: 7, is_known: true };
-    assert_encoding(CoordinatorMessage::Catalog(Box::new(answer)), "0f 04 07 01");
+    assert_encoding(CoordinatorMessage::Catalog(Box::new(answer)), "820f 81 8204 82 07 f5");
 }
 
 #[test]
@@ -130,7 +141,7 @@ fn signed_payloads_match_their_vectors() {
         stripe_hashes: vec![HASH; 2],
         playback: None,
     };
-    assert_encoding(add_signature(manifest), "H ac02 4002 03 40 02HH 00 HH");
+    assert_encoding(add_signature(manifest), "83 586f 86 5820H 19012c 82184002 03 1840 5840HH 5820H 5820H");
     let request = RequestId { phone: PHONE, serial: SERIAL };
     assert_encoding(
         Acceptance {
@@ -142,9 +153,9 @@ fn signed_payloads_match_their_vectors() {
             deadline: Timestamp(8),
             has_peering: true,
         },
-        "0604 05 01 01 H 08 01",
+        "87 820604 05 01 01 5820H 08 f5",
     );
-    assert_encoding(FillGrant { phone: PHONE, byte_count: 300, expires_at: Timestamp(8) }, "06 ac02 08");
+    assert_encoding(FillGrant { phone: PHONE, byte_count: 300, expires_at: Timestamp(8) }, "83 06 19012c 08");
 }
 
 #[test]
@@ -161,21 +172,23 @@ fn origin_messages_match_their_vectors() {
     let query = FetchQuery::Symbols { pieces: vec![1, 300], stripes: 0..50 };
     assert_encoding(
         OriginRequest::Fetch { id: 7, authorization, query },
-        "00 07 00 06 04 05 H 02 02 08 HH 00 0201ac02 0032",
+        "8200 83 07 8200 81 83 5829 87 06 04 05 5820H 02 02 08 5820H 5820H 8200 82 820119012c 82001832",
     );
-    assert_encoding(OriginRequest::Cancel { id: 7 }, "01 07");
-    assert_encoding(OriginResponse::Symbols { id: 7, offset: 1, data: vec![8, 9].into() }, "00 07 01 020809");
+    assert_encoding(OriginRequest::Cancel { id: 7 }, "8201 81 07");
+    assert_encoding(OriginResponse::Symbols { id: 7, offset: 1, data: vec![8, 9].into() }, "8200 83 07 01 420809");
     assert_encoding(
         OriginResponse::SymbolHashes { id: 7, offset: 1, hashes: vec![[1, 2, 3, 4]] },
-        "01 07 01 0101020304",
+        "8201 83 07 01 4401020304",
     );
-    assert_encoding(OriginResponse::Keepalive, "02");
-    assert_encoding(OriginResponse::Rejected { id: 7, reason: FetchRejection::Unavailable }, "03 07 05");
+    assert_encoding(OriginResponse::Keepalive, "8202 80");
+    assert_encoding(OriginResponse::Rejected { id: 7, reason: FetchRejection::Unavailable }, "8203 82 07 05");
 }
 
 #[test]
 fn huge_declared_length_is_an_error() {
-    assert!(decode_message::<OriginResponse>(&hex::decode("010701ffffffffffffff7f").unwrap()).is_err());
+    assert!(
+        decode_cbor::<OriginResponse>(&hex::decode("8201830701 5b7fffffffffffffff".replace(' ', "")).unwrap()).is_err()
+    );
 }
 
 #[test]
@@ -210,15 +223,13 @@ proptest! {
     }
 
     #[test]
-    fn decoded_message_is_no_longer_than_its_input(bytes in vec(prop_oneof![4 => 0u8..14, 1 => any::<u8>()], 200)) {
-        for input in (0..bytes.len()).map(|length| &bytes[..length]) {
-            let encodings = [
-                decode_message(input).map(|message: PhoneMessage| encode_message(&message)),
-                decode_message(input).map(|message: CoordinatorMessage| encode_message(&message)),
-                decode_message(input).map(|message: OriginRequest| encode_message(&message)),
-                decode_message(input).map(|message: OriginResponse| encode_message(&message)),
-            ];
-            prop_assert!(encodings.iter().flatten().all(|encoding| encoding.len() <= input.len()));
+    fn damaged_message_is_rejected_or_survives_a_round_trip(index in 0..32usize, byte: u8) {
+        let mut bytes = hex::decode("820d83028185046161038201810107").unwrap();
+        bytes.push(9);
+        let index = index % bytes.len();
+        bytes[index] = byte;
+        if let Ok(Some(message)) = decode_cbor::<PhoneMessage>(&bytes) {
+            prop_assert_eq!(decode_cbor(&encode_cbor(&message)).unwrap(), Some(message));
         }
     }
 }

@@ -7,7 +7,7 @@
 //! | the length | the frame |
 
 use bytes::{Buf, Bytes};
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use xorcast_proto::{FrameHeader, PhoneId};
 
 /// Limit on a batch's encoded length.
@@ -16,8 +16,9 @@ pub const MAX_BATCH_BYTES: usize = 2 << 20;
 pub const MAX_FRAME_OVERHEAD_BYTES: usize = 64;
 const ADDRESSEE_FLAG: u16 = 1 << 15;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FrameBatch(Bytes);
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[cbor(transparent)]
+pub struct FrameBatch(#[cbor(n(0), with = "xorcast_proto::cbor::byte_string")] Bytes);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BatchedFrame<'a> {

@@ -19,13 +19,12 @@ enum RecordHeader {
 pub struct EventBatch(pub(crate) Bytes);
 
 impl EventBatch {
-    /// Iterates over the events. Malformed records are skipped.
+    /// Iterates over the events. Malformed records, unknown kinds and unknown trailing fields are skipped.
     pub fn iter(&self) -> impl Iterator<Item = RadioEvent<'_>> {
         split_records(&self.0).filter_map(|(record, _)| match postcard::take_from_bytes(record).ok()? {
             (RecordHeader::Frame(sender), frame) => Some(RadioEvent::Frame { sender, frame }),
-            (RecordHeader::Cell(cell), []) => Some(RadioEvent::Cell(cell)),
-            (RecordHeader::Confirmation(id, outcome), []) => Some(RadioEvent::Confirmation { id, outcome }),
-            _ => None,
+            (RecordHeader::Cell(cell), _) => Some(RadioEvent::Cell(cell)),
+            (RecordHeader::Confirmation(id, outcome), _) => Some(RadioEvent::Confirmation { id, outcome }),
         })
     }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 use xorcast_control::CellStatistics;
+use xorcast_proto::cbor::{EncodeCbor, count_cbor_bytes};
 use xorcast_proto::{CellId, MAX_TERMS};
 
 /// A message's length prefix, and the header, content type and tag of its TLS record.
@@ -93,13 +94,12 @@ impl ByteSummary {
 
 impl Counters {
     /// Counts one control message and returns its size.
-    pub fn add_control_message<'a, T: Serialize>(&mut self, message: &'a T) -> u64
+    pub fn add_control_message<'a, T: EncodeCbor>(&mut self, message: &'a T) -> u64
     where
         &'a T: Into<&'static str>,
     {
         *self.message_counts.entry(message.into()).or_default() += 1;
-        let encoded_bytes = postcard::serialized_size(message).expect("message types have no fallible serializer");
-        let byte_count = encoded_bytes as u64 + MESSAGE_OVERHEAD_BYTES;
+        let byte_count = count_cbor_bytes(message) as u64 + MESSAGE_OVERHEAD_BYTES;
         self.control_bytes += byte_count;
         byte_count
     }

@@ -142,7 +142,7 @@ fn list_commands() -> Vec<Command> {
         },
         Command::ReplaceSignatures(vec![(
             content,
-            Signed { signature: [[7; 32]; 2], ..create_publication("a", 0, None).manifest },
+            Signed::new(create_publication("a", 0, None).manifest.payload, [[7; 32]; 2]),
         )]),
     ]
 }

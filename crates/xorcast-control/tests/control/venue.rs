@@ -20,7 +20,7 @@ pub fn create_publication(clip_id: &str, seed: u32, forecast_weight: Option<f64>
     };
     Publication {
         clip_id: clip_id.to_owned(),
-        manifest: Signed { payload, signature: [[0; 32]; 2] },
+        manifest: Signed::new(payload, [[0; 32]; 2]),
         forecast_weight,
         details: Default::default(),
         expected_version: Default::default(),

@@ -15,6 +15,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use xorcast_proto::ReplicaIndex;
+use xorcast_proto::cbor::Named;
 
 use super::appender::BatchOffer;
 use super::lineage::Incarnations;
@@ -148,11 +149,13 @@ impl PeerClient {
         progress: &Notify,
     ) -> io::Result<Result<T, String>> {
         let lineage = self.log_store.get_lineage();
-        writer
-            .enqueue(&(RequestHeader { history_id: lineage.history.id, incarnations: lineage.incarnations }, request));
+        writer.enqueue(&Named((
+            RequestHeader { history_id: lineage.history.id, incarnations: lineage.incarnations },
+            request,
+        )));
         let receive_response = async {
             loop {
-                match reader.receive().await.map_err(io::Error::other)? {
+                match reader.receive::<Named<_>>().await.map_err(io::Error::other)?.0 {
                     Reply::Receiving => progress.notify_one(),
                     Reply::Response(response) => return Ok(response),
                 }

@@ -10,6 +10,7 @@ use openraft::raft::{StreamAppendResult, VoteRequest};
 use serde::Serialize;
 use xorcast_net::{MessageReader, MessageWriter};
 use xorcast_proto::ReplicaIndex;
+use xorcast_proto::cbor::Named;
 
 use super::network::{PROGRESS_INTERVAL, Reply, Request, RequestHeader};
 use super::node::RaftNode;
@@ -90,11 +91,11 @@ async fn receive_request(
 ) -> io::Result<(RequestHeader, Request)> {
     let mut interval_start: Option<Instant> = None;
     loop {
-        if let Some(request) = reader.take_buffered().map_err(io::Error::other)? {
+        if let Some(Named(request)) = reader.take_buffered().map_err(io::Error::other)? {
             return Ok(request);
         }
         if interval_start.is_some_and(|start| start.elapsed() >= PROGRESS_INTERVAL) {
-            writer.send(&Reply::<()>::Receiving).await?;
+            writer.send(&Named(Reply::<()>::Receiving)).await?;
             interval_start = Some(Instant::now());
         }
         tokio::time::timeout(IDLE_TIMEOUT, reader.read_bytes()).await?.map_err(io::Error::other)?;
@@ -103,7 +104,7 @@ async fn receive_request(
 }
 
 fn enqueue_response(writer: &mut MessageWriter, result: Result<impl Serialize, impl Display>) {
-    writer.enqueue(&Reply::Response(result.map_err(|error| error.to_string())));
+    writer.enqueue(&Named(Reply::Response(result.map_err(|error| error.to_string()))));
 }
 
 fn enqueue_refusal(writer: &mut MessageWriter, reason: &str) {

@@ -2,25 +2,27 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use minicbor::{Decode, Encode};
 use ring::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use xorcast_proto::DatagramKey;
-use xorcast_proto::wire::{decode_message, encode_message};
+use xorcast_proto::cbor::{DecodeCbor, EncodeCbor, decode_cbor, encode_cbor};
 
 /// Fits the minimum MTU of IPv6.
 pub const MAX_DATAGRAM_BYTES: usize = 1200;
 const HEADER_BYTES: usize = 16;
 /// The header, the variant of [`Packet`] and the authentication tag.
-pub const DATAGRAM_OVERHEAD_BYTES: usize = HEADER_BYTES + 1 + 16;
+pub const DATAGRAM_OVERHEAD_BYTES: usize = HEADER_BYTES + 3 + 16;
 
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Encode, Decode)]
 pub(super) enum Packet<T> {
     /// From the client.
+    #[n(0)]
     Hello,
     /// The server's answer to `Hello`, and the client's answer to that.
+    #[n(1)]
     Confirmation,
-    Message(T),
+    #[n(2)]
+    Message(#[n(0)] T),
 }
 
 #[derive(Clone, Copy)]
@@ -56,9 +58,9 @@ impl Cipher {
     }
 
     /// Returns `None` if the datagram would exceed [`MAX_DATAGRAM_BYTES`].
-    pub fn seal_packet<T: Serialize>(&self, packet: &Packet<T>) -> Option<Vec<u8>> {
+    pub fn seal_packet<T: EncodeCbor>(&self, packet: &Packet<T>) -> Option<Vec<u8>> {
         let counter = self.sent_counter.fetch_add(1, Ordering::Relaxed) + 1;
-        let mut payload = encode_message(packet);
+        let mut payload = encode_cbor(packet);
         let tag =
             self.key.seal_in_place_separate_tag(build_nonce(self.side, counter), Aad::empty(), &mut payload).ok()?;
         let datagram = [&self.channel_id.to_le_bytes(), &counter.to_le_bytes(), &payload[..], tag.as_ref()].concat();
@@ -66,13 +68,13 @@ impl Cipher {
     }
 
     /// Returns `None` unless the peer has sealed `datagram` later than all that were opened before.
-    pub fn open_packet<T: DeserializeOwned>(&self, datagram: &mut [u8]) -> Option<Packet<T>> {
+    pub fn open_packet<T: DecodeCbor>(&self, datagram: &mut [u8]) -> Option<Packet<T>> {
         let (header, ciphertext) = datagram.split_first_chunk_mut::<HEADER_BYTES>()?;
         let counter = u64::from_le_bytes(*header.last_chunk()?);
         let sender = if matches!(self.side, Side::Client) { Side::Server } else { Side::Client };
         let payload = self.key.open_in_place(build_nonce(sender, counter), Aad::empty(), ciphertext).ok()?;
         let is_new = self.received_counter.fetch_max(counter, Ordering::Relaxed) < counter;
-        decode_message(payload).ok().filter(|_| is_new)
+        decode_cbor(payload).ok()?.filter(|_| is_new)
     }
 }
 

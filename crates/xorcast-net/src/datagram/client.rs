@@ -9,10 +9,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use tokio::net::UdpSocket;
 use tokio::sync::Notify;
+use xorcast_proto::cbor::{DecodeCbor, EncodeCbor};
 use xorcast_proto::{DatagramKey, Timestamp};
 
 use super::cipher::{Cipher, MAX_DATAGRAM_BYTES, Packet, Side};
@@ -46,7 +45,7 @@ impl DatagramClient {
     }
 
     /// Returns false if the caller must use the connection. The client then tries to open the path.
-    pub fn send_message<T: Serialize>(&self, message: &T) -> bool {
+    pub fn send_message<T: EncodeCbor>(&self, message: &T) -> bool {
         self.wakeup.notify_one();
         self.is_open.load(Ordering::Relaxed) && self.enqueue_packet(&Packet::Message(message))
     }
@@ -57,7 +56,7 @@ impl DatagramClient {
     }
 
     /// Passes each message of `server` to `handle_message`. After an error, the path stays closed.
-    pub async fn run<T: DeserializeOwned>(&self, server: &Address, handle_message: impl Fn(T)) -> Infallible {
+    pub async fn run<T: DecodeCbor>(&self, server: &Address, handle_message: impl Fn(T)) -> Infallible {
         self.wakeup.notified().await;
         self.wakeup.notify_one();
         let Err(error) = self.exchange_datagrams(server, handle_message).await;
@@ -66,7 +65,7 @@ impl DatagramClient {
         std::future::pending().await
     }
 
-    async fn exchange_datagrams<T: DeserializeOwned>(
+    async fn exchange_datagrams<T: DecodeCbor>(
         &self,
         server: &Address,
         handle_message: impl Fn(T),
@@ -109,7 +108,7 @@ impl DatagramClient {
         }
     }
 
-    fn enqueue_packet<T: Serialize>(&self, packet: &Packet<T>) -> bool {
+    fn enqueue_packet<T: EncodeCbor>(&self, packet: &Packet<T>) -> bool {
         let Some(datagram) = self.cipher.get().and_then(|cipher| cipher.seal_packet(packet)) else { return false };
         self.lock_outbox().push_back((get_timestamp() + self.one_way_delay, datagram));
         true

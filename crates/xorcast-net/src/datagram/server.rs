@@ -6,11 +6,10 @@ use std::net::SocketAddr;
 use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use socket2::{Domain, Socket, Type};
 use tokio::io::Interest;
 use tokio::net::UdpSocket;
+use xorcast_proto::cbor::{DecodeCbor, EncodeCbor};
 use xorcast_proto::{DatagramKey, Timestamp};
 
 use super::cipher::{Cipher, MAX_DATAGRAM_BYTES, Packet, Side, read_channel_id};
@@ -106,7 +105,7 @@ impl DatagramPath {
     }
 
     /// Returns false if the caller must use the connection: the path is closed, or the message does not fit.
-    pub fn send_message<T: Serialize>(&self, server: &DatagramServer, message: &T) -> bool {
+    pub fn send_message<T: EncodeCbor>(&self, server: &DatagramServer, message: &T) -> bool {
         self.get_address().is_some_and(|address| self.send_packet(server, address, &Packet::Message(message)))
     }
 
@@ -117,7 +116,7 @@ impl DatagramPath {
     }
 
     /// Answers the handshake, and returns the message in `datagram` if it has an authentic one.
-    pub fn receive_datagram<T: DeserializeOwned>(
+    pub fn receive_datagram<T: DecodeCbor>(
         &self,
         server: &DatagramServer,
         source: SocketAddr,
@@ -144,7 +143,7 @@ impl DatagramPath {
         *self.last_reception.lock().expect("no holder of the path panics") = reception;
     }
 
-    fn send_packet<T: Serialize>(&self, server: &DatagramServer, address: SocketAddr, packet: &Packet<T>) -> bool {
+    fn send_packet<T: EncodeCbor>(&self, server: &DatagramServer, address: SocketAddr, packet: &Packet<T>) -> bool {
         let datagram = self.cipher.seal_packet(packet).zip(server.socket.get());
         datagram.is_some_and(|(datagram, (_, socket))| socket.send_to(&datagram, address).is_ok())
     }

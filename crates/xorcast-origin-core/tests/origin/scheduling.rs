@@ -211,7 +211,7 @@ fn forged_altered_and_borrowed_grants_are_unauthorized() {
     let forged = SigningKey::from_secret_bytes([2; 32]).sign(grant.clone());
     let borrowed = COORDINATOR_KEY.sign(Grant { phone: PhoneId(2), ..grant.clone() });
     let altered =
-        Signed { payload: Grant { priority: Priority::Rescue, ..grant.clone() }, ..COORDINATOR_KEY.sign(grant) };
+        Signed::new(Grant { priority: Priority::Rescue, ..grant.clone() }, COORDINATOR_KEY.sign(grant).signature);
     for signed in [forged, borrowed, altered] {
         let rejection = Driver::new().try_fetch(&FetchAuthorization::Grant(signed), query_pieces(0..1));
         assert_eq!(rejection, Some(FetchRejection::Unauthorized));

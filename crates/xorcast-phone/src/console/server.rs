@@ -314,7 +314,7 @@ mod tests {
         let (content, media_type) = (ContentId(1), Default::default());
         let clip = ClipVersion { content, version: 1, clip_hash: [0; 32], size_bytes: 4, media_type };
         let payload = xorcast_coding::build_manifest(b"goal", Geometry::for_clip_size(1 << 20), None).unwrap();
-        let manifest = Arc::new(Signed { payload, signature: Default::default() });
+        let manifest = Arc::new(Signed::new(payload, Default::default()));
         let (publisher, request) = RequestPublisher::new(gateway.get_registry().clone(), RequestSerial(serial), None);
         let accepted = AcceptedClip { clip, rendition: Default::default(), manifest, buffer: buffer.clone() };
         publisher.publish_event(RequestEvent::Accepted(accepted));

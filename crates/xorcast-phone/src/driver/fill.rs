@@ -254,7 +254,7 @@ mod tests {
             revision: 1,
             report_sequence: 0,
             entries: vec![AssignmentEntry { layout, encoding_hash: [0; 32], piece_count }],
-            fill_grant: Some(Signed { payload, signature: [[0; 32]; 2] }),
+            fill_grant: Some(Signed::new(payload, [[0; 32]; 2])),
         };
         placement.handle_message(now, replica, CoordinatorMessage::Assignment(Box::new(assignment)));
         placement.poll_outputs(now, &mut outputs);

@@ -46,7 +46,7 @@ fn build_acceptance(rendition: Rendition) -> AcceptedClip {
     let payload = build_manifest(&generate_content(), geometry, Some(playback)).unwrap();
     let CompletedClip { clip, buffer, .. } = build_clip();
     buffer.write_at(0, &vec![255; CLIP_BYTES]).unwrap();
-    AcceptedClip { clip, rendition, manifest: Arc::new(Signed { payload, signature: Default::default() }), buffer }
+    AcceptedClip { clip, rendition, manifest: Arc::new(Signed::new(payload, Default::default())), buffer }
 }
 
 struct OpenDownload {

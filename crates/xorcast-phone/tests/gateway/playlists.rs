@@ -33,7 +33,7 @@ async fn fetch_playlist_with_playback(
     let ((gateway, _), size_bytes) = (start_gateway(), content.len() as u64);
     let geometry = Geometry::for_clip_size(CLIP_BYTES as u64);
     let payload = build_manifest(content, geometry, Some(playback)).unwrap();
-    let manifest = Arc::new(Signed { payload, signature: Default::default() });
+    let manifest = Arc::new(Signed::new(payload, Default::default()));
     let clip = ClipVersion { size_bytes, media_type: xorcast_proto::MediaType::MpegTs, ..build_clip().clip };
     let buffer = Arc::new(MemoryBuffer::default());
     let stream_bytes = if is_complete { size_bytes } else { size_bytes / 2 };
@@ -198,7 +198,7 @@ async fn playlist_of_a_damaged_copy_waits_for_the_whole_replacement() {
     let (geometry, tail_offset) = (Geometry::for_clip_size(CLIP_BYTES as u64), size_bytes / 2);
     let playback = Playback::at_constant_rate(geometry, size_bytes, duration);
     let payload = build_manifest(&content, geometry, Some(playback)).unwrap();
-    let manifest = Arc::new(Signed { payload, signature: Default::default() });
+    let manifest = Arc::new(Signed::new(payload, Default::default()));
     new_buffer.write_at(tail_offset, &content[tail_offset as usize..]).unwrap();
     let (publisher, _request) = RequestPublisher::new(gateway.get_registry().clone(), RequestSerial(0), None);
     let accepted = AcceptedClip { clip, rendition: Rendition::Original, manifest, buffer: new_buffer.clone() };

@@ -1,5 +1,6 @@
 use std::time::Duration;
 
+use xorcast_proto::cbor::{decode_cbor, encode_cbor};
 use xorcast_proto::{PhoneId, Timestamp};
 use xorcast_radio::*;
 
@@ -178,7 +179,7 @@ fn arbitrary_batch_bytes_are_confirmed_once() {
     let (mut fixture, mut rng) = (Fixture::new(CONFIG), fastrand::Rng::with_seed(1));
     for _ in 0..10_000 {
         let bytes: Vec<u8> = (0..rng.usize(..40)).map(|_| [0, 8, 0x11, rng.u8(..)][rng.usize(..4)]).collect();
-        let frames = xorcast_proto::wire::decode_message(&xorcast_proto::wire::encode_message(&bytes)).unwrap();
+        let frames = decode_cbor(&encode_cbor(&minicbor::bytes::ByteVec::from(bytes))).unwrap().unwrap();
         fixture.send_command(0, 0, RadioCommand::Transmit { frames, confirmation: Some(1) });
     }
     fixture.drain_queue();

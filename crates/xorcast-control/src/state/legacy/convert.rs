@@ -109,7 +109,7 @@ fn convert_manifest(old::SignedManifest { base, playback, signature }: old::Sign
         stripe_hashes: base.stripe_hashes,
         playback: transcode_value(playback),
     };
-    Signed { payload, signature }
+    Signed::new(payload, signature)
 }
 
 fn convert_phone((id, phone): (u64, Phone)) -> (PhoneId, PhoneEntry) {

@@ -222,7 +222,7 @@ async fn origin_of_another_protocol_is_not_alive_and_gets_no_vote() {
         wait_until "request_vote ${replica_urls[0]} | grep -x true"
         version= request_vote ${replica_urls[0]} | grep -x false
     "#;
-    run_cluster_script(&format!("own_version={}{script}", xorcast_proto::wire::PROTOCOL_VERSION)).await;
+    run_cluster_script(&format!("own_version={}{script}", xorcast_proto::PROTOCOL_VERSION)).await;
 }
 
 /// The phone has a wrong address of origin `$unreached`.
