@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use axum::http::{HeaderMap, StatusCode};
+use minicbor::bytes::ByteVec;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use xorcast_net::*;
 use xorcast_proto::cbor::encode_cbor;
@@ -26,7 +27,7 @@ fn start_echo_server() -> ClusterSetup {
             let connection = acceptor.accept(stream, MAX_MESSAGE_BYTES, |claims| claims.require_phone()).await;
             let Ok((phone, mut reader, writer)) = connection else { continue };
             let sender = writer.spawn_sender(4 * MAX_MESSAGE_BYTES);
-            while let Ok(message) = reader.receive::<Vec<u8>>().await {
+            while let Ok(message) = reader.receive::<ByteVec>().await {
                 sender.send(&(phone, message));
             }
         }
@@ -50,13 +51,13 @@ async fn messages_arrive_in_order_after_the_emulated_round_trip() {
         setup.config.emulate_control_rtt = is_emulated;
         let token = setup.issue_token(Scope::Phone(PHONE));
         let (mut reader, mut writer) = connect_phone(&setup, ServerRole::Coordinator, token).await.unwrap();
-        let messages = [0, 1, 600_000, 3, 511].map(|length: usize| vec![length as u8; length]);
+        let messages = [0, 1, 600_000, 3, 511].map(|length: usize| ByteVec::from(vec![length as u8; length]));
         let start = Instant::now();
         for message in &messages {
             writer.send(message).await.unwrap();
         }
         for message in messages {
-            assert_eq!(reader.receive::<(PhoneId, Vec<u8>)>().await.unwrap(), (PHONE, message));
+            assert_eq!(reader.receive::<(PhoneId, ByteVec)>().await.unwrap(), (PHONE, message));
         }
         assert!(start.elapsed() >= setup.config.get_emulated_rtt());
     }
@@ -117,7 +118,7 @@ async fn oversized_message_is_refused_from_its_prefix() {
 async fn sender_closes_when_the_peer_does_not_read() {
     let (stream, _peer) = tokio::io::duplex(16);
     let sender = MessageWriter::new(stream).spawn_sender(1000);
-    let accepted_count = (0..100).take_while(|_| sender.send(&vec![0u8; 95])).count();
+    let accepted_count = (0..100).take_while(|_| sender.send(&vec![0u8; 94])).count();
     assert_eq!(accepted_count, 11);
     sender.wait_until_closed().await;
 }
