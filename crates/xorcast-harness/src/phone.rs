@@ -54,9 +54,17 @@ impl PhoneLauncher {
     }
 
     pub async fn start_phone(&self, options: PhoneOptions) -> Result<PhoneProcess> {
+        self.start_phone_with_config(options, self.config_path.clone()).await
+    }
+
+    pub(crate) async fn start_phone_with_config(
+        &self,
+        options: PhoneOptions,
+        config_path: PathBuf,
+    ) -> Result<PhoneProcess> {
         let PhoneOptions { id, ticket_cell, quota_bytes, is_sharing, fill_fraction } = options;
         let process_options = ProcessOptions {
-            config_path: self.config_path.clone(),
+            config_path,
             data_directory: self.get_data_directory(id),
             ticket_cell,
             quota_bytes,

@@ -57,6 +57,13 @@ pub struct Phone {
     pub link_rtt_ms: Option<f64>,
 }
 
+impl Phone {
+    /// Returns whether the phone has a rate or a round trip of its own.
+    pub fn has_link(&self) -> bool {
+        self.link_mbit_s.is_some() || self.link_rtt_ms.is_some()
+    }
+}
+
 impl Workload {
     /// Divides clip sizes (rounding up), quotas and rates by `scale`.
     pub fn apply_scale(mut self, scale: u64) -> Result<Self, WorkloadError> {

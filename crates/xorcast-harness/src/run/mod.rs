@@ -4,6 +4,7 @@ mod clock;
 mod editor;
 mod faults;
 mod host_assignment;
+mod link_proxy;
 mod merge;
 mod observations;
 mod phone_pool;

@@ -21,6 +21,7 @@ pub struct PhonePool {
     observations: Vec<SharedObservations>,
     tasks: JoinSet<Result<()>>,
     clock: watch::Sender<Option<MatchClock>>,
+    is_live: watch::Sender<bool>,
     tolerates_exits: bool,
 }
 
@@ -41,6 +42,7 @@ impl PhonePool {
             launcher,
             fill_permits,
             clock,
+            is_live: self.is_live.subscribe(),
             tolerates_exits: self.tolerates_exits,
         });
         for (&phone_index, event_indexes) in &assignment.phones {
@@ -52,6 +54,7 @@ impl PhonePool {
     }
 
     pub fn start_replay(&self, clock: MatchClock) {
+        self.is_live.send_replace(true);
         self.clock.send_replace(Some(clock));
     }
 

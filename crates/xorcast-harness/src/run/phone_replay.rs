@@ -1,19 +1,22 @@
 //! Starts one phone, replays its events and records what the client observes.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
-use xorcast_net::get_timestamp;
+use xorcast_net::{ClusterConfig, get_timestamp};
 use xorcast_phone::console::{ClientEvent, Command, Event, RequestTag};
-use xorcast_proto::{Rendition, Timestamp};
+use xorcast_proto::{Rendition, Timestamp, to_bytes_per_second};
 use xorcast_workload::{
     EventKind, FillSetting, Outcome, PlacementAckRecord, ReplayRecord, RequestRecord, SeekLog, Workload,
 };
 
 use super::clock::MatchClock;
+use super::link_proxy::LinkProxy;
 use super::observations::{SharedObservations, count_pieces};
 use super::seek_reader::{WrongBytes, read_to_end};
 use crate::{PhoneLauncher, PhoneOptions, PhoneProcess};
@@ -27,6 +30,8 @@ pub struct ReplayContext {
     pub fill_permits: Semaphore,
     /// Set when placement has ended.
     pub clock: watch::Receiver<Option<MatchClock>>,
+    /// Set together with `clock`.
+    pub is_live: watch::Receiver<bool>,
     /// See [`super::RunOptions::tolerates_exits`].
     pub tolerates_exits: bool,
 }
@@ -45,6 +50,7 @@ pub struct PhoneReplay {
     observations: SharedObservations,
     phone_index: usize,
     options: PhoneOptions,
+    config_path: PathBuf,
     is_present: bool,
     is_crashed: bool,
     is_malicious: bool,
@@ -59,6 +65,7 @@ impl PhoneReplay {
         let options = PhoneOptions { id, ticket_cell, quota_bytes: storage_bytes, is_sharing, fill_fraction };
         let is_present = cell.is_some();
         Self {
+            config_path: context.launcher.config_path.clone(),
             context,
             observations,
             phone_index,
@@ -75,7 +82,8 @@ impl PhoneReplay {
     pub async fn run(mut self, event_indexes: Vec<usize>) -> Result<()> {
         let context = self.context.clone();
         let permit = context.fill_permits.acquire().await?;
-        match context.launcher.start_phone(self.options).await {
+        let _link_proxy = self.start_link_proxy().await.context("cannot start the proxies of a phone's link")?;
+        match self.start_process().await {
             Ok(process) => self.process = Some(process),
             Err(error) => self.record_exit(error)?,
         }
@@ -106,6 +114,25 @@ impl PhoneReplay {
         }
         self.observations.lock().has_replayed_all_events = true;
         self.observe_during(std::future::pending()).await
+    }
+
+    /// If the phone has a link of its own, gives it a configuration that leads through the returned proxies.
+    async fn start_link_proxy(&mut self) -> Result<Option<LinkProxy>> {
+        let ReplayContext { workload, is_live, .. } = &*self.context;
+        let phone = &workload.phones[self.phone_index];
+        if !phone.has_link() {
+            return Ok(None);
+        }
+        let round_trip = Duration::from_secs_f64(workload.get_round_trip_s(self.phone_index));
+        let mut proxy = LinkProxy::new(round_trip, phone.link_mbit_s.map(to_bytes_per_second), is_live.clone());
+        let config = proxy.add_proxies(ClusterConfig::load(&self.config_path)?).await?;
+        self.config_path.set_file_name(format!("phone-{}.toml", phone.id));
+        config.save(&self.config_path)?;
+        Ok(Some(proxy))
+    }
+
+    async fn start_process(&self) -> Result<PhoneProcess> {
+        self.context.launcher.start_phone_with_config(self.options, self.config_path.clone()).await
     }
 
     async fn replay_event(&mut self, tag: RequestTag, kind: EventKind, time_s: f64) -> Result<()> {
@@ -223,7 +250,7 @@ impl PhoneReplay {
             self.observations.lock().gateway_url = None;
             process.kill().await;
         } else if should_run && self.process.is_none() {
-            self.process = Some(self.context.launcher.start_phone(self.options).await?);
+            self.process = Some(self.start_process().await?);
             if self.is_malicious {
                 self.send_command(Command::CorruptPayloads);
             }

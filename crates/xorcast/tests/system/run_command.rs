@@ -14,7 +14,7 @@ use xorcast_net::{ClusterConfig, ClusterSetup, RadioConfig, Topology, reserve_lo
 use xorcast_proto::VenueParameters;
 use xorcast_workload::{
     DEFAULT_SCALE, Event, EventKind, FrameRecord, GeneratorOptions, PlacementStateRecord, PlaybackRecord, Preset,
-    ReplayRecord, Workload, check_results, generate_workload, read_records,
+    ReplayRecord, RequestRecord, Workload, check_results, generate_workload, read_records,
 };
 
 use crate::{XORCAST, acquire_cluster_permit};
@@ -99,6 +99,34 @@ fn assert_results_have_workload_ids(directory: &TempDir) {
         let actual = read_column(&format!("results/{name}.csv"), column);
         assert!(!actual.is_empty() && actual.is_subset(&expected), "{name}: {actual:?}");
     }
+}
+
+#[tokio::test]
+async fn unknown_column_of_a_workload_is_reported() {
+    let directory = create_workload(|_| {});
+    let path = directory.path().join("workload/phones.csv");
+    std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replacen("sharing", "sharing,Link Mbps", 1)).unwrap();
+    let output = run_command(&directory, "simulate workload --output results").await;
+    assert_success(&output);
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(message.contains("phones.csv: the unknown column \"link_mbps\" has no effect"), "{message}");
+}
+
+#[tokio::test]
+async fn real_phones_get_their_clips_through_their_links() {
+    let _permit = acquire_cluster_permit().await;
+    let directory = create_workload(|options| {
+        (options.link_mbit_s, options.link_sigma, options.link_rtt_ms, options.link_rtt_sigma) =
+            (40.0, 0.0, 150.0, 0.0);
+        (options.cell_count, options.bus_mbit_s, options.storage_mb, options.unplaced_share) = (1, 0.0, 10.0, 0.0);
+    });
+    // The check fails for bytes above a link's rate.
+    assert_success(&run_command(&directory, &format!("{RUN_ARGUMENTS} --output results")).await);
+    let workload = Workload::load(&directory.path().join("workload"), &[], DEFAULT_SCALE).unwrap();
+    let records: Vec<RequestRecord> = read_records(&directory.path().join("results")).unwrap();
+    let fetches = workload.list_requests().zip(&records).filter(|(_, record)| record.get_source_bytes().origin > 0);
+    let delays_s = Vec::from_iter(fetches.map(|((time_s, ..), record)| record.decided_at_s.unwrap() - time_s));
+    assert!(!delays_s.is_empty() && delays_s.iter().all(|&delay_s| delay_s >= 0.15), "{delays_s:?}");
 }
 
 #[tokio::test]

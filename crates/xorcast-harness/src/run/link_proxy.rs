@@ -1,0 +1,243 @@
+//! One phone's modelled link: proxies on loopback that delay its TCP and UDP traffic to the servers, and limit the rate
+//! from the origins. They run in the harness, so the phone's process knows neither value, and needs no privilege.
+
+use std::convert::Infallible;
+use std::io;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, UdpSocket};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until};
+use xorcast_net::{Address, ClusterConfig, MAX_DATAGRAM_BYTES, accept_connection, delay_stream};
+
+/// The payload of a TCP segment on Ethernet. Loopback's 64 kB would give an origin's socket megabytes of buffer.
+const SEGMENT_BYTES: u32 = 1448;
+/// The queue in front of a link, beyond which TCP stops the origin.
+const RECEIVE_BUFFER_BYTES: u32 = 16 << 10;
+/// A connection takes the link for this long at a time, but for at least one segment.
+const TURN_DURATION: Duration = Duration::from_millis(10);
+const MAX_TURN_BYTES: usize = 64 << 10;
+/// A link makes up for a late timer within this time.
+const MAX_BURST: Duration = Duration::from_millis(20);
+/// The port that TCP has assigned can be in use for UDP.
+const MAX_BIND_ATTEMPTS: usize = 64;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Traffic {
+    Control,
+    Fetch,
+    /// The first fill happens elsewhere, so the link applies only from the start of the replay.
+    Fill,
+}
+
+struct Link {
+    round_trip: Duration,
+    bytes_per_second: Option<f64>,
+    /// When the bytes that have entered the link will have left it.
+    free_at: Mutex<Instant>,
+    is_live: watch::Receiver<bool>,
+}
+
+impl Link {
+    /// Connections alternate, because each has at most one turn reserved.
+    async fn copy_at_rate(
+        &self,
+        bytes_per_second: f64,
+        mut reader: impl AsyncRead + Unpin,
+        mut writer: impl AsyncWrite + Unpin,
+    ) -> io::Result<()> {
+        let turn_bytes = (bytes_per_second * TURN_DURATION.as_secs_f64()) as usize;
+        let mut buffer = vec![0; turn_bytes.clamp(SEGMENT_BYTES as usize, MAX_TURN_BYTES)];
+        while let byte_count @ 1.. = reader.read(&mut buffer).await? {
+            sleep_until(self.reserve_time(Duration::from_secs_f64(byte_count as f64 / bytes_per_second))).await;
+            writer.write_all(&buffer[..byte_count]).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the end of the link's next free `duration`.
+    fn reserve_time(&self, duration: Duration) -> Instant {
+        let mut free_at = self.free_at.lock().expect("no holder of the lock panics");
+        *free_at = (*free_at).max(Instant::now() - MAX_BURST) + duration;
+        *free_at
+    }
+}
+
+/// Dropping it closes the proxies and their connections.
+pub struct LinkProxy {
+    link: Arc<Link>,
+    tasks: JoinSet<Infallible>,
+}
+
+impl LinkProxy {
+    pub fn new(round_trip: Duration, bytes_per_second: Option<f64>, is_live: watch::Receiver<bool>) -> Self {
+        let link = Arc::new(Link { round_trip, bytes_per_second, free_at: Instant::now().into(), is_live });
+        Self { link, tasks: JoinSet::new() }
+    }
+
+    /// Returns `config` with the addresses of new proxies instead of those of the replicas and the origins.
+    pub async fn add_proxies(&mut self, mut config: ClusterConfig) -> io::Result<ClusterConfig> {
+        config.emulate_control_rtt = false;
+        for coordinator in &mut config.coordinators {
+            coordinator.phone_address = self.add_proxy(&coordinator.phone_address, Traffic::Control).await?;
+        }
+        for origin in &mut config.origins {
+            origin.fetch_address = self.add_proxy(&origin.fetch_address, Traffic::Fetch).await?;
+            origin.http_address = self.add_proxy(&origin.http_address, Traffic::Fill).await?;
+        }
+        Ok(config)
+    }
+
+    async fn add_proxy(&mut self, server: &Address, traffic: Traffic) -> io::Result<Address> {
+        let servers = tokio::net::lookup_host((server.host.as_str(), server.port)).await?;
+        let server = servers.min_by_key(SocketAddr::is_ipv6).ok_or(io::ErrorKind::AddrNotAvailable)?;
+        for _ in 0..MAX_BIND_ATTEMPTS {
+            let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+            let address = listener.local_addr()?;
+            if traffic == Traffic::Control {
+                match UdpSocket::bind(address).await {
+                    Err(error) if error.kind() == io::ErrorKind::AddrInUse => continue,
+                    socket => self.tasks.spawn(relay_datagrams(socket?, server, self.link.round_trip / 2)),
+                };
+            }
+            self.tasks.spawn(relay_connections(listener, server, traffic, self.link.clone()));
+            return Ok(address.into());
+        }
+        Err(io::ErrorKind::AddrInUse.into())
+    }
+}
+
+async fn relay_connections(listener: TcpListener, server: SocketAddr, traffic: Traffic, link: Arc<Link>) -> Infallible {
+    let mut connections = JoinSet::new();
+    loop {
+        let (phone, _) = accept_connection(&listener).await;
+        while connections.try_join_next().is_some() {}
+        connections.spawn(relay_connection(phone, server, traffic, link.clone()));
+    }
+}
+
+async fn relay_connection(
+    mut phone: TcpStream,
+    server: SocketAddr,
+    traffic: Traffic,
+    link: Arc<Link>,
+) -> io::Result<()> {
+    let mut is_live = link.is_live.clone();
+    if traffic == Traffic::Fill && !*is_live.borrow() {
+        let mut server = connect_to_server(server, false).await?;
+        return tokio::select! {
+            result = tokio::io::copy_bidirectional_with_sizes(&mut phone, &mut server, 1 << 10, 4 * MAX_TURN_BYTES) => result.map(drop),
+            _ = is_live.wait_for(|&is_live| is_live) => Ok(()),
+        };
+    }
+    // The TCP handshake.
+    sleep(link.round_trip).await;
+    let rate = link.bytes_per_second.filter(|_| traffic != Traffic::Control);
+    let mut server = connect_to_server(server, rate.is_some()).await?;
+    let (mut server_reader, mut server_writer) = server.split();
+    let (mut phone_reader, mut phone_writer) = tokio::io::split(delay_stream(phone, link.round_trip / 2));
+    let download = async {
+        match rate {
+            Some(bytes_per_second) => link.copy_at_rate(bytes_per_second, server_reader, phone_writer).await,
+            None => tokio::io::copy(&mut server_reader, &mut phone_writer).await.map(drop),
+        }
+    };
+    tokio::select! {
+        result = download => result,
+        result = tokio::io::copy(&mut phone_reader, &mut server_writer) => result.map(drop),
+    }
+}
+
+async fn connect_to_server(server: SocketAddr, has_rate: bool) -> io::Result<TcpStream> {
+    let socket = if server.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_nodelay(true)?;
+    if has_rate {
+        socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
+        socket2::SockRef::from(&socket).set_tcp_mss(SEGMENT_BYTES)?;
+    }
+    socket.connect(server).await
+}
+
+/// Relays between `server` and the phone's socket that has sent last. Like a network, it drops what it cannot send.
+async fn relay_datagrams(phone_socket: UdpSocket, server: SocketAddr, delay: Duration) -> Infallible {
+    let Err(error) = try_relay_datagrams(phone_socket, server, delay).await;
+    tracing::warn!(%server, %error, "a link no longer relays datagrams");
+    std::future::pending().await
+}
+
+async fn try_relay_datagrams(socket: UdpSocket, server: SocketAddr, delay: Duration) -> io::Result<Infallible> {
+    let server_socket = match server {
+        SocketAddr::V4(_) if server.ip().is_loopback() => UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).await?,
+        SocketAddr::V4(_) => UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).await?,
+        SocketAddr::V6(_) => UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)).await?,
+    };
+    let (mut queue, mut phone) = (std::collections::VecDeque::<(Instant, &UdpSocket, _, Vec<u8>)>::new(), None);
+    let (mut upload, mut download) = ([0; MAX_DATAGRAM_BYTES], [0; MAX_DATAGRAM_BYTES]);
+    loop {
+        let due_at = queue.front().map(|entry| entry.0);
+        tokio::select! {
+            result = socket.recv_from(&mut upload) => {
+                let (byte_count, sender) = result?;
+                phone = Some(sender);
+                queue.push_back((Instant::now() + delay, &server_socket, server, upload[..byte_count].to_vec()));
+            }
+            result = server_socket.recv_from(&mut download) => {
+                let datagram = download[..result?.0].to_vec();
+                queue.extend(phone.map(|phone| (Instant::now() + delay, &socket, phone, datagram)));
+            }
+            () = sleep_until(due_at.unwrap_or_else(Instant::now)), if due_at.is_some() => {}
+        }
+        while let Some((_, sender, receiver, datagram)) = queue.pop_front_if(|entry| entry.0 <= Instant::now()) {
+            _ = sender.send_to(&datagram, receiver).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ROUND_TRIP: Duration = Duration::from_millis(100);
+
+    #[tokio::test]
+    async fn connections_share_the_rate_and_stop_a_faster_origin() {
+        let (_sender, is_live) = watch::channel(true);
+        let (mut proxy, listener) =
+            (LinkProxy::new(ROUND_TRIP, Some(100e3), is_live), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let (server, started_at) = (listener.local_addr().unwrap().into(), Instant::now());
+        let mut connect = async |traffic| {
+            let phone = proxy.add_proxy(&server, traffic).await.unwrap().connect().await.unwrap();
+            (phone, accept_connection(&listener).await.0)
+        };
+        let transfer_bytes = async |(mut phone, mut origin): (TcpStream, TcpStream)| {
+            let (sent, mut received) = (Vec::from_iter((0..=250).cycle().take(1 << 20)), vec![0; 30_000]);
+            tokio::select! {
+                _ = origin.write_all(&sent) => panic!("the origin has written 1 MiB without backpressure"),
+                result = phone.read_exact(&mut received) => assert_eq!(received[..result.unwrap()], sent[..30_000]),
+            }
+        };
+        let (fetch, fill) = (connect(Traffic::Fetch).await, connect(Traffic::Fill).await);
+        tokio::join!(transfer_bytes(fetch), transfer_bytes(fill));
+        let least_duration = ROUND_TRIP * 5 / 2 + Duration::from_millis(600) - MAX_BURST;
+        assert!(started_at.elapsed() >= least_duration, "{:?}", started_at.elapsed());
+    }
+
+    #[tokio::test]
+    async fn datagrams_take_the_round_trip() {
+        let mut proxy = LinkProxy::new(ROUND_TRIP, Some(1.0), watch::channel(false).1);
+        let (phone, replica) =
+            (UdpSocket::bind("127.0.0.1:0").await.unwrap(), UdpSocket::bind("127.0.0.1:0").await.unwrap());
+        let address = proxy.add_proxy(&replica.local_addr().unwrap().into(), Traffic::Control).await.unwrap();
+        let (started_at, mut buffer) = (Instant::now(), [0; 8]);
+        phone.send_to(b"report", address.to_string()).await.unwrap();
+        let (byte_count, sender) = replica.recv_from(&mut buffer).await.unwrap();
+        assert_eq!(&buffer[..byte_count], b"report");
+        replica.send_to(b"order", sender).await.unwrap();
+        assert_eq!(phone.recv_from(&mut buffer).await.unwrap(), (5, address.to_string().parse().unwrap()));
+        assert!(started_at.elapsed() >= ROUND_TRIP, "{:?}", started_at.elapsed());
+    }
+}
