@@ -18,8 +18,10 @@ use xorcast_net::{Address, ClusterConfig, MAX_DATAGRAM_BYTES, accept_connection,
 const SEGMENT_BYTES: u32 = 1448;
 /// The queue in front of a link, beyond which TCP stops the origin.
 const RECEIVE_BUFFER_BYTES: u32 = 16 << 10;
-/// A connection takes the link for this long at a time, but for at least one segment.
+/// A connection takes the link for this long at a time, but for at least [`MIN_TURN_BYTES`].
 const TURN_DURATION: Duration = Duration::from_millis(10);
+/// About one segment, divided by the default scale like the rate.
+const MIN_TURN_BYTES: usize = 32;
 const MAX_TURN_BYTES: usize = 64 << 10;
 /// A link makes up for a late timer within this time.
 const MAX_BURST: Duration = Duration::from_millis(20);
@@ -51,7 +53,7 @@ impl Link {
         mut writer: impl AsyncWrite + Unpin,
     ) -> io::Result<()> {
         let turn_bytes = (bytes_per_second * TURN_DURATION.as_secs_f64()) as usize;
-        let mut buffer = vec![0; turn_bytes.clamp(SEGMENT_BYTES as usize, MAX_TURN_BYTES)];
+        let mut buffer = vec![0; turn_bytes.clamp(MIN_TURN_BYTES, MAX_TURN_BYTES)];
         while let byte_count @ 1.. = reader.read(&mut buffer).await? {
             sleep_until(self.reserve_time(Duration::from_secs_f64(byte_count as f64 / bytes_per_second))).await;
             writer.write_all(&buffer[..byte_count]).await?;
