@@ -81,7 +81,11 @@ fn small_cell_with_more_opt_outs_than_tolerated_makes_no_request_late() {
 #[test]
 #[should_panic(expected = "known bug: stalls with a sharer loss at its limit")]
 fn stalls_with_a_sharer_loss_at_its_limit_make_no_request_late() {
-    let is_late = has_late_request(&load_workload("stalls-and-loss-14200999", &[]));
+    let is_late = (0..8).into_par_iter().any(|offset| {
+        let mut workload = load_workload("stalls-and-loss-14200999", &[]);
+        workload.scenario.seed += offset;
+        has_late_request(&workload)
+    });
     assert!(!is_late, "known bug: stalls with a sharer loss at its limit make requests late");
 }
 
