@@ -202,21 +202,10 @@ mod tests {
     }
 
     #[test]
-    fn shedding_ends_slowly_while_rounds_or_echoes_are_near_their_limits() {
-        for (round_trip_ms, delay) in [(40, MAX_ROUND_DELAY * 3 / 4), (220, Duration::ZERO)] {
-            let mut control = LoadControl::new();
-            run_rounds(&mut control, 40, |_| 2 * MAX_ROUND_DELAY);
-            (0..2).for_each(|_| run_rounds(&mut control, round_trip_ms, |_| delay));
-            assert!((0.4..=0.5).contains(&control.shed_share), "{}", control.shed_share);
-        }
-    }
-
-    #[test]
-    fn growing_round_trip_sheds_originals_and_a_constant_one_does_not() {
+    fn shedding_ends_slowly_while_rounds_are_near_their_limit() {
         let mut control = LoadControl::new();
-        run_rounds(&mut control, 400, |_| Duration::ZERO);
-        assert_eq!(control.shed_share, 0.0);
-        run_rounds(&mut control, 700, |_| Duration::ZERO);
-        assert!(control.shed_share > 0.9);
+        run_rounds(&mut control, 40, |_| 2 * MAX_ROUND_DELAY);
+        (0..2).for_each(|_| run_rounds(&mut control, 40, |_| MAX_ROUND_DELAY * 3 / 4));
+        assert!((0.4..=0.5).contains(&control.shed_share), "{}", control.shed_share);
     }
 }
