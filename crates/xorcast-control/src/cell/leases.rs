@@ -110,9 +110,7 @@ impl Leases {
         let (now, expires_at) = (context.now, requested_at.min(context.now) + LEASE_DURATION);
         let is_newer = |lease: &&mut Lease| lease.expires_at <= expires_at && lease.ended_at < requested_at;
         let Some(lease) = self.leases.get_mut(&phone).filter(is_newer) else { return };
-        if self.path.record_answer(now, phone, requested_at.min(now)) {
-            context.shared.load_control.record_late_answer();
-        }
+        self.path.record_answer(now, phone, requested_at.min(now));
         let mut margin = (RENEWAL_MARGIN + context.shared.config.parameters.control_rtt()).min(LEASE_DURATION / 2);
         if lease.expires_at <= now {
             margin += RENEWAL_SPREAD.mul_f64(context.shared.random.f64());

@@ -40,20 +40,18 @@ impl PathMonitor {
         self.open_requests.push_back(now);
     }
 
-    /// Returns whether the answer shows a queue: it is the newest so far, and late.
-    pub(super) fn record_answer(&mut self, now: Timestamp, phone: PhoneId, requested_at: Timestamp) -> bool {
+    pub(super) fn record_answer(&mut self, now: Timestamp, phone: PhoneId, requested_at: Timestamp) {
         self.responders.truncate(MAX_RESPONDER_COUNT - 1);
         self.responders.push_front(phone);
-        let (round_trip, was_delayed) = (now - requested_at, self.is_delayed(now));
+        let round_trip = now - requested_at;
         let usual = self.usual_round_trip.get_or_insert(round_trip);
         let answered_count = self.open_requests.partition_point(|&time| time <= requested_at);
         if answered_count == 0 {
-            return false;
+            return;
         }
         self.open_requests.drain(..answered_count);
         self.last_round_trip = round_trip;
         *usual -= usual.saturating_sub(round_trip) / ROUND_TRIP_SMOOTHING;
-        was_delayed && round_trip > *usual + MAX_QUEUE_DELAY
     }
 
     pub(super) fn is_delayed(&self, now: Timestamp) -> bool {
