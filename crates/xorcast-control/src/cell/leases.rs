@@ -2,6 +2,9 @@
 //!
 //! A lease starts when the planner sends its request, whose time the phone echoes. The phone consented after that time,
 //! so no delay and no phone's clock can make the lease outlast an opt-out by more than [`LEASE_DURATION`].
+//!
+//! Most apps are suspended most of the time. A request is therefore repeated only once, on the connection, which
+//! delivers it whenever the app runs again. The phone is then *silent*, and gets no request until it sends a message.
 
 use std::time::Duration;
 
@@ -19,9 +22,14 @@ const RENEWAL_MARGIN: Duration = Duration::from_millis(900);
 const EARLY_RENEWAL_WINDOW: Duration = Duration::from_millis(1500);
 /// Leases that start together are renewed over this period.
 const RENEWAL_SPREAD: Duration = Duration::from_secs(2);
-/// A request is repeated after one round trip and this long. The delay doubles [`MAX_DOUBLING_COUNT`] times.
+/// A request is repeated after one round trip and this long.
 const RETRY_DELAY: Duration = Duration::from_millis(350);
-const MAX_DOUBLING_COUNT: u32 = 3;
+/// A datagram and its repetition on the connection.
+const MAX_UNANSWERED_COUNT: u32 = 2;
+/// Orders ask their senders for up to this many renewals per second before they are due, which reveals suspended senders.
+const CHECKS_PER_SECOND: u32 = 200;
+/// A sender's answer is overdue this long after its last round trip.
+const ANSWER_TOLERANCE: Duration = Duration::from_millis(100);
 /// A cell that has been idle admits and plans once this share of its responsive sharers has a lease.
 const REQUIRED_LEASE_SHARE: f64 = 0.9;
 
@@ -32,6 +40,10 @@ struct Lease {
     next_request_at: Timestamp,
     /// Requests since the last renewal.
     unanswered_count: u32,
+    /// That of the last renewal, if the phone has answered within [`LEASE_DURATION`].
+    round_trip: Duration,
+    /// The phone gets no orders from then until it answers.
+    answer_due_at: Option<Timestamp>,
     /// The current poll waits for this renewal.
     is_awaited: bool,
     has_placement_budget: bool,
@@ -41,10 +53,15 @@ impl Lease {
     fn record_request(&mut self, context: &Context, path: &mut PathMonitor) {
         if self.unanswered_count == 0 {
             path.record_request(context.now);
+            self.answer_due_at = Some(context.now + self.round_trip + ANSWER_TOLERANCE);
         }
-        let delay = RETRY_DELAY * (1 << self.unanswered_count.min(MAX_DOUBLING_COUNT));
-        self.next_request_at = context.now + context.shared.config.parameters.control_rtt() + delay;
-        self.unanswered_count = self.unanswered_count.saturating_add(1);
+        let round_trip = self.round_trip.max(context.shared.config.parameters.control_rtt());
+        self.next_request_at = context.now + round_trip + RETRY_DELAY;
+        self.unanswered_count = MAX_UNANSWERED_COUNT.min(self.unanswered_count + 1);
+    }
+
+    fn is_silent(&self) -> bool {
+        self.unanswered_count == MAX_UNANSWERED_COUNT
     }
 }
 
@@ -59,13 +76,21 @@ pub(super) struct Leases {
     leases: FxHashMap<PhoneId, Lease>,
     is_renewing: bool,
     poll: Option<Poll>,
+    /// An order requests a renewal if the last one is this old.
+    check_interval: Duration,
     pub(super) path: PathMonitor,
 }
 
 impl Leases {
     /// The answers to the term's `Announce` start the first leases.
     pub(super) fn new() -> Self {
-        Self { leases: FxHashMap::default(), is_renewing: true, poll: None, path: PathMonitor::default() }
+        Self {
+            leases: FxHashMap::default(),
+            is_renewing: true,
+            poll: None,
+            check_interval: LEASE_DURATION,
+            path: PathMonitor::default(),
+        }
     }
 
     pub(super) fn set_consent(&mut self, now: Timestamp, phone: PhoneId, is_sharing: bool) {
@@ -77,6 +102,8 @@ impl Leases {
             ended_at: Timestamp(0),
             next_request_at: now,
             unanswered_count: 0,
+            round_trip: Duration::ZERO,
+            answer_due_at: None,
             is_awaited: false,
             has_placement_budget: true,
         });
@@ -92,6 +119,19 @@ impl Leases {
             (lease.expires_at, lease.ended_at) = (now, now);
             lease.next_request_at = lease.next_request_at.min(now + RETRY_DELAY);
         }
+    }
+
+    /// A silent phone that sends any message gets one more request.
+    pub(super) fn record_message(&mut self, phone: PhoneId) {
+        self.leases
+            .get_mut(&phone)
+            .filter(|lease| lease.is_silent())
+            .into_iter()
+            .for_each(|lease| lease.unanswered_count -= 1);
+    }
+
+    pub(super) fn is_silent(&self, phone: PhoneId) -> bool {
+        self.leases.get(&phone).is_some_and(Lease::is_silent)
     }
 
     pub(super) fn is_running(&self, now: Timestamp, phone: PhoneId) -> bool {
@@ -111,12 +151,17 @@ impl Leases {
         let is_newer = |lease: &&mut Lease| lease.expires_at <= expires_at && lease.ended_at < requested_at;
         let Some(lease) = self.leases.get_mut(&phone).filter(is_newer) else { return };
         self.path.record_answer(now, phone, requested_at.min(now));
-        let mut margin = (RENEWAL_MARGIN + context.shared.config.parameters.control_rtt()).min(LEASE_DURATION / 2);
+        // An older answer measures a suspension.
+        if now < expires_at {
+            lease.round_trip = now - requested_at;
+        }
+        let round_trip = lease.round_trip.max(context.shared.config.parameters.control_rtt());
+        let mut margin = (RENEWAL_MARGIN + round_trip).min(LEASE_DURATION / 2);
         if lease.expires_at <= now {
             margin += RENEWAL_SPREAD.mul_f64(context.shared.random.f64());
         }
-        (lease.expires_at, lease.unanswered_count) = (expires_at, 0);
-        lease.next_request_at = (expires_at - margin).max(now + RETRY_DELAY);
+        (lease.expires_at, lease.unanswered_count, lease.answer_due_at) = (expires_at, 0, None);
+        lease.next_request_at = if now < expires_at { (expires_at - margin).max(now + RETRY_DELAY) } else { now };
         if let Some(poll) = self.poll.as_mut().filter(|_| std::mem::take(&mut lease.is_awaited)) {
             poll.answers.record_answer(now);
             poll.missing_count = poll.missing_count.saturating_sub(1);
@@ -131,7 +176,9 @@ impl Leases {
     /// Returns the time that an order to `phone` carries, if its lease is nearly due for renewal.
     pub(super) fn request_with_order(&mut self, context: &Context, phone: PhoneId) -> Option<Timestamp> {
         let lease = self.leases.get_mut(&phone)?;
-        (lease.unanswered_count == 0 && context.now + EARLY_RENEWAL_WINDOW >= lease.next_request_at).then(|| {
+        let is_due = context.now + EARLY_RENEWAL_WINDOW >= lease.next_request_at
+            || context.now + LEASE_DURATION >= lease.expires_at + self.check_interval;
+        (lease.unanswered_count == 0 && is_due).then(|| {
             lease.record_request(context, &mut self.path);
             context.now
         })
@@ -145,18 +192,29 @@ impl Leases {
         let (now, round_trip) = (context.now, context.shared.config.parameters.control_rtt());
         let mut awaited_count = 0;
         for lease in self.leases.values_mut() {
-            lease.is_awaited = lease.expires_at <= now + round_trip + RETRY_DELAY && lease.unanswered_count <= 1;
+            lease.is_awaited = lease.expires_at <= now + round_trip + RETRY_DELAY && !lease.is_silent();
             if lease.is_awaited {
                 lease.next_request_at = now;
                 awaited_count += 1;
             }
         }
-        let dispensable_count = ((1.0 - REQUIRED_LEASE_SHARE) * self.leases.len() as f64) as usize;
+        let dispensable_count = ((1.0 - REQUIRED_LEASE_SHARE) * self.count_responsive_phones() as f64) as usize;
         self.poll = (awaited_count > dispensable_count).then(|| Poll {
             answers: WarmUp::new(now, round_trip, awaited_count),
             missing_count: awaited_count - dispensable_count,
         });
         self.send_requests(context);
+    }
+
+    fn count_responsive_phones(&self) -> usize {
+        self.leases.values().filter(|lease| !lease.is_silent()).count()
+    }
+
+    /// Returns the senders whose answers have just become overdue.
+    pub(super) fn take_overdue_phones(&mut self, now: Timestamp) -> impl Iterator<Item = PhoneId> {
+        self.leases
+            .iter_mut()
+            .filter_map(move |(&phone, lease)| lease.answer_due_at.take_if(|time| *time <= now).map(|_| phone))
     }
 
     pub(super) fn stop_renewals(&mut self) {
@@ -170,7 +228,10 @@ impl Leases {
             let answered_lease = self.leases.get_mut(&phone).filter(|lease| lease.unanswered_count == 0);
             answered_lease.into_iter().for_each(|lease| lease.next_request_at = now);
         }
-        let is_due = |lease: &Lease| lease.next_request_at <= now && !(is_delayed && lease.unanswered_count > 0);
+        self.check_interval = Duration::from_secs(self.count_responsive_phones() as u64) / CHECKS_PER_SECOND;
+        let is_due = |lease: &Lease| {
+            lease.next_request_at <= now && !lease.is_silent() && !(is_delayed && lease.unanswered_count > 0)
+        };
         for (&phone, lease) in self.leases.iter_mut().filter(|(_, lease)| is_due(lease)) {
             let is_retry = lease.unanswered_count > 0;
             lease.record_request(context, &mut self.path);

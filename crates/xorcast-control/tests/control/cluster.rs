@@ -32,6 +32,8 @@ pub struct Phone {
     pub has_placement_budget: bool,
     pub has_ignored_lease_request: bool,
     pub inbox: Vec<CoordinatorMessage>,
+    /// While the phone is suspended, the messages that wait for it, each with its replica.
+    pub backlog: Option<Vec<(usize, CoordinatorMessage)>>,
     pub acceptances: Vec<Signed<Acceptance>>,
 }
 
@@ -78,6 +80,7 @@ impl Cluster {
             has_placement_budget: true,
             has_ignored_lease_request: false,
             inbox: Vec::new(),
+            backlog: None,
             acceptances: Vec::new(),
         };
         let mut cluster = Self {
@@ -242,7 +245,20 @@ impl Cluster {
         }
     }
 
+    pub fn suspend_phone(&mut self, phone: usize) {
+        self.phones[phone].backlog.get_or_insert_default();
+    }
+
+    pub fn resume_phone(&mut self, phone: usize) {
+        for (replica, message) in self.phones[phone].backlog.take().unwrap_or_default() {
+            self.handle_phone_input(phone, replica, message);
+        }
+    }
+
     fn handle_phone_input(&mut self, phone: usize, replica: usize, message: CoordinatorMessage) {
+        if let Some(backlog) = &mut self.phones[phone].backlog {
+            return backlog.push((replica, message));
+        }
         if let CoordinatorMessage::Order(Order { round, is_result_requested: true, .. }) = message
             && self.confirms_orders
         {

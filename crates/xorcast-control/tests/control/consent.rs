@@ -61,7 +61,7 @@ fn idle_cell_requests_no_leases_and_has_senders_one_round_trip_after_a_request()
 }
 
 /// Keeps the request of phone 0 reporting for `duration_ms`.
-fn report_progress(cluster: &mut Cluster, duration_ms: u64) {
+pub fn report_progress(cluster: &mut Cluster, duration_ms: u64) {
     let acceptance = cluster.list_decisions(0).into_iter().flatten().next_back().unwrap();
     for _ in 0..duration_ms / 50 {
         cluster.send_to_planner(0, PhoneMessage::Progress(create_progress(&acceptance)));

@@ -140,6 +140,11 @@ impl Planner {
         self.cell.phones.find_slot(phone).is_some_and(|slot| self.cell.phones.is_trusted_sharer(now, slot))
     }
 
+    /// Orders nothing more from `phone` until it renews its lease.
+    pub fn end_lease(&mut self, now: Timestamp, phone: PhoneId) {
+        self.cell.phones.find_slot(phone).into_iter().for_each(|slot| self.cell.phones.shorten_lease(slot, now));
+    }
+
     /// Records that `reporter` has received wrong pieces from `senders` outside a request.
     pub fn report_senders(&mut self, reporter: PhoneId, senders: &[PhoneId]) {
         senders.iter().for_each(|&sender| _ = self.cell.phones.report_sender(reporter, sender));
