@@ -1,37 +1,56 @@
-//! Pins the encoding and the effect of commands, which logs, snapshots and backups store.
-//!
-//! A change to a released format needs a new `FORMAT_VERSION` in `xorcast-coordinator`. To recreate the fixture:
-//! `cargo test -p xorcast-control -- --ignored write_fixture`.
+//! The encoding of commands and of the state, which logs, snapshots and backups store.
 
+use serde::{Deserialize, Serialize};
 use xorcast_admission::{Booking, CellLoad, ScenarioLoad};
-use xorcast_control::{AnonymousReport, Command, Forecast, Phase, Response, StoredConfig, VenueState};
-use xorcast_proto::wire::{decode_message, encode_message};
+use xorcast_control::{
+    AnonymousReport, Command, Forecast, Phase, Response, StoredConfig, VenueState, decode_stored, encode_stored,
+};
 use xorcast_proto::*;
 
 use crate::venue::create_publication;
 
-const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/control/stored_format.bin");
-
 #[test]
-fn stored_log_replays_to_the_stored_state() {
-    let bytes = std::fs::read(FIXTURE_PATH).unwrap();
-    let (commands, expected): (Vec<Command>, VenueState) = decode_message(&bytes).unwrap();
-    assert!(bytes.starts_with(&encode_message(&commands)));
-    let is_optimized = |command: &Command| matches!(command, Command::SetAllocation(_));
-    assert!(commands.iter().filter(|command| !is_optimized(command)).eq(&list_commands()));
-    let mut state = VenueState::default();
-    commands.iter().for_each(|command| assert!(!matches!(state.apply(command), Response::Rejected(_)), "{command:?}"));
-    assert_eq!(state, expected);
-}
-
-#[test]
-#[ignore = "overwrites the fixture"]
-fn write_fixture() {
+fn commands_and_the_state_survive_their_encoding() {
     let (mut commands, mut state) = (list_commands(), VenueState::default());
     state.apply(&commands[0]);
     commands.insert(1, state.compute_allocation(&VenueParameters::reference(50)));
-    commands[1..].iter().for_each(|command| drop(state.apply(command)));
-    std::fs::write(FIXTURE_PATH, encode_message(&(commands, state))).unwrap();
+    state = VenueState::default();
+    for command in commands {
+        assert_eq!(decode_stored::<Command>(&encode_stored(&command)).unwrap(), command);
+        assert!(!matches!(state.apply(&command), Response::Rejected(_)), "{command:?}");
+        assert_eq!(decode_stored::<VenueState>(&encode_stored(&state)).unwrap(), state);
+    }
+}
+
+#[test]
+fn variants_and_fields_are_identified_by_name() {
+    #[derive(Serialize)]
+    enum Earlier {
+        Deleted,
+        Kept { deleted_field: Vec<String>, kept_field: u64 },
+    }
+    #[derive(Debug, PartialEq, Deserialize)]
+    enum Later {
+        Kept {
+            #[serde(default)]
+            added_field: u64,
+            kept_field: u64,
+        },
+    }
+    let bytes = encode_stored(&Earlier::Kept { deleted_field: vec!["a".into()], kept_field: 7 });
+    assert_eq!(decode_stored::<Later>(&bytes).unwrap(), Later::Kept { added_field: 0, kept_field: 7 });
+    let describe_error = |bytes: &[u8]| decode_stored::<Later>(bytes).unwrap_err().to_string();
+    assert!(describe_error(&encode_stored(&Earlier::Deleted)).contains("unknown variant `Deleted`"));
+    assert!(describe_error(&[&bytes[..], &[0]].concat()).contains("the value ends at offset"));
+    assert_eq!(encode_stored(&Command::SetPeering(true)), b"\xa1\x6aSetPeering\xf5");
+}
+
+#[test]
+fn placement_report_has_four_bytes_for_each_holding() {
+    let create_holding = |index| Holding { content: ContentId(index), prefix_length: 40, retracted: Vec::new() };
+    let holdings = (0..600).map(create_holding).collect();
+    let report = Command::RecordPlacement { phone: PhoneId(7), sequence: 1, is_full: true, holdings };
+    assert!(encode_stored(&report).len() <= 4 * 600);
 }
 
 fn list_reports() -> Vec<AnonymousReport> {

@@ -66,7 +66,12 @@ async fn open_machine(directory: &TempDir) -> (StateMachine<CommandList>, Arc<Co
 }
 
 fn create_entry(index: u64, serial: u64, command: u8) -> Entry {
-    let batch = Batch { proposer_id: 9, serial, commands: vec![Bytes::from(vec![command])], format_version: 4 };
+    let batch = Batch {
+        proposer_id: 9,
+        serial,
+        commands: vec![xorcast_control::encode_stored(&command).into()],
+        format_version: 5,
+    };
     Entry { log_id: LogId::new(Vote::new(5, 2).leader_id, index), payload: EntryPayload::Normal(batch) }
 }
 
@@ -99,7 +104,7 @@ async fn repeated_batch_is_applied_once_across_a_restart() {
 }
 
 #[tokio::test]
-async fn stored_bytes_match_format_version_4() {
+async fn stored_bytes_match_format_version_5() {
     let directory = tempdir().unwrap();
     let members: Membership<_, _> = std::collections::BTreeMap::from([(0, EmptyNode {}), (2, EmptyNode {})]).into();
     let entries =
@@ -114,17 +119,20 @@ async fn stored_bytes_match_format_version_4() {
     let read_metadata =
         |key| transaction.open_table(METADATA_TABLE).unwrap().get(key).unwrap().unwrap().value().to_vec();
     let read_entry = |index| transaction.open_table(ENTRY_TABLE).unwrap().get(index).unwrap().unwrap().value().to_vec();
-    assert_eq!(["format_version", "vote", "continuity"].map(read_metadata), [vec![4], vec![5, 2, 1], vec![0, 2]]);
+    assert_eq!(["format_version", "vote", "continuity"].map(read_metadata), [vec![5], vec![5, 2, 1], vec![0, 2]]);
     assert_eq!(read_metadata("cluster_identity"), [[7; 32].as_slice(), &[3]].concat());
-    assert_eq!([0, 1].map(read_entry), [vec![5, 2, 0, 2, 1, 2, 0, 2, 2, 0, 2], vec![5, 2, 1, 1, 9, 4, 1, 1, 42, 4]]);
+    assert_eq!(
+        [0, 1].map(read_entry),
+        [vec![5, 2, 0, 2, 1, 2, 0, 2, 2, 0, 2], vec![5, 2, 1, 1, 9, 4, 1, 2, 24, 42, 5]]
+    );
 
     let (mut machine, _) = open_machine(&directory).await;
     apply_entries(&mut machine, &entries).await;
     machine.get_snapshot_builder().await.build_snapshot().await.unwrap();
     let bytes = fs::read(directory.path().join("snapshot")).unwrap();
     let (header, payload) = bytes.split_at(44);
-    assert_eq!(payload, [1, 5, 2, 1, 1, 5, 2, 0, 1, 2, 0, 2, 2, 0, 2, 0, 6, 1, 9, 4, 1, 42, 4]);
-    assert_eq!(header, [b"XCSNAPSH\x04\0\0\0".as_slice(), &hash_bytes(payload)].concat());
+    assert_eq!(payload, [1, 5, 2, 1, 1, 5, 2, 0, 1, 2, 0, 2, 2, 0, 2, 0, 6, 1, 9, 4, 1, 42, 5]);
+    assert_eq!(header, [b"XCSNAPSH\x05\0\0\0".as_slice(), &hash_bytes(payload)].concat());
 }
 
 #[tokio::test]
@@ -132,7 +140,7 @@ async fn damaged_or_newer_snapshot_is_refused() {
     let directory = tempdir().unwrap();
     let snapshot = open_machine(&directory).await.0.get_snapshot_builder().await.build_snapshot().await.unwrap();
     for (offset, expected) in
-        [(0, "not an xorcast snapshot"), (8, "format version is 5; expected 1 to 4"), (45, "checksum")]
+        [(0, "not an xorcast snapshot"), (8, "format version is 6; expected 1 to 5"), (45, "checksum")]
     {
         let mut bytes = encode_snapshot(&snapshot);
         bytes[offset] += 1;
@@ -153,10 +161,10 @@ fn database_in_use_or_of_another_cluster_or_version_is_refused() {
 
     let database = redb::Database::open(directory.path().join(DATABASE_FILE)).unwrap();
     let transaction = database.begin_write().unwrap();
-    transaction.open_table(METADATA_TABLE).unwrap().insert(FORMAT_VERSION_KEY, [5].as_slice()).unwrap();
+    transaction.open_table(METADATA_TABLE).unwrap().insert(FORMAT_VERSION_KEY, [6].as_slice()).unwrap();
     transaction.commit().unwrap();
     drop(database);
-    assert_error(open_as(IDENTITY), "format version is 5; expected 1 to 4");
+    assert_error(open_as(IDENTITY), "format version is 6; expected 1 to 5");
 }
 
 #[cfg(target_os = "linux")]
