@@ -42,3 +42,29 @@ The frozen rules were compared with release 0.3.0's code on 30,000 random comman
 them on top of a version 2 state that the release had converted, state against state after every command: no difference.
 A run of 600 commands is the test fixture. The comparison did not reach the limits on clips, posters, tags, viewers and
 match records.
+
+## Format version 5: names instead of positions
+
+With postcard, every new field of a command or of the state needed a format version, and so another frozen copy of the
+rules. Version 4 shows what was done to avoid that: two facts are stored as variants of the write revisions' `Target`, and
+`AdoptLayoutsWithoutAmounts` exists only to keep its index. Version 5 stores commands and snapshots as CBOR with names.
+
+Version 4 is frozen on its own, because nearly every type that it uses was about to change. A script copied the types and
+the functions that `VenueState::apply` reaches from six crates, about 3,100 lines. Only postcard, the signature check and
+the hash functions are shared. The frozen rules were compared with release 0.4.0's on 120,000 random commands of all 39
+kinds (21,862 rejected, 8,747 refused), in 200 logs, half of them on top of a converted version 3 state, state against state
+after every command: no difference. The conversion to version 5 was the identity at that commit. One log of 600 commands is
+the test fixture. The comparison did not reach the limits on clips, posters, tags, viewers and match records.
+
+Best of five runs in the test profile, on a shared machine. Each cell has the size, and the times to encode and to decode.
+
+| Value | postcard | CBOR (minicbor-serde) | MessagePack (rmp-serde) |
+| --- | --- | --- | --- |
+| State of 100,000 phones and 600 clips | 123.8 MB, 124 ms, 178 ms | 135.4 MB, 154 ms, 206 ms | 135.3 MB, 155 ms, 212 ms |
+| `Admit` with a booking | 122 B, 0.28 µs, 0.28 µs | 440 B, 1.06 µs, 1.03 µs | 439 B, 0.92 µs, 0.96 µs |
+| Full placement report of 600 clips | 2,313 B, 7 µs, 19 µs | 22,871 B, 46 µs, 67 µs | 22,518 B, 41 µs, 58 µs |
+
+The two named encodings are equal within the noise. CBOR was chosen because it is an IETF standard. The snapshot grows by 9%
+only, since the placement records are byte strings. I had expected `Admit` to be the command that matters, but 15,000 of
+them are 6.6 MB. The placement report is the one: a report from each of 100,000 phones would be 2.3 GB of log, and would
+trigger 90 snapshots instead of 9. Its holdings therefore stay postcard tuples, in one byte string.

@@ -7,15 +7,14 @@ use std::sync::LazyLock;
 
 use divan::Bencher;
 use divan::counter::BytesCount;
-use xorcast_control::VenueState;
+use xorcast_control::{VenueState, decode_stored, encode_stored};
 use xorcast_planner::PlacementView;
-use xorcast_proto::wire::{decode_message, encode_message};
 use xorcast_proto::{ContentId, PhoneId, VenueParameters};
 
 static STATE: LazyLock<VenueState> = LazyLock::new(|| venue::create_filled_state(&VenueParameters::reference(50), 600));
 
 fn main() {
-    println!("snapshot: {} bytes", encode_message(&*STATE).len());
+    println!("snapshot: {} bytes", encode_stored(&*STATE).len());
     divan::main();
 }
 
@@ -26,13 +25,13 @@ fn clone_state() -> VenueState {
 
 #[divan::bench(sample_count = 10)]
 fn encode_snapshot() -> Vec<u8> {
-    encode_message(&*STATE)
+    encode_stored(&*STATE)
 }
 
 #[divan::bench(sample_count = 10)]
 fn decode_snapshot(bencher: Bencher) {
-    let snapshot = encode_message(&*STATE);
-    bencher.counter(BytesCount::of_slice(&snapshot)).bench(|| decode_message::<VenueState>(&snapshot).unwrap());
+    let snapshot = encode_stored(&*STATE);
+    bencher.counter(BytesCount::of_slice(&snapshot)).bench(|| decode_stored::<VenueState>(&snapshot).unwrap());
 }
 
 #[divan::bench]

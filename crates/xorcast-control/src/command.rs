@@ -1,7 +1,7 @@
 //! Entries of the replicated log, and their results.
 //!
 //! Every command is idempotent, so a proposer can repeat one whose outcome is unknown.
-//! The log stores this encoding: append new variants, and change the store's format version for any other change.
+//! The log stores them by [`encode_stored`](crate::encode_stored), so a released name never changes.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -57,6 +57,7 @@ pub enum Command {
         phone: PhoneId,
         sequence: u64,
         is_full: bool,
+        #[serde(with = "crate::stored_encoding::packed_holdings")]
         holdings: Vec<Holding>,
     },
     /// Opens the request if `content` is a rendition of the clip's current version.

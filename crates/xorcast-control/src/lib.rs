@@ -16,6 +16,7 @@ mod interface;
 mod replica;
 mod session;
 mod state;
+mod stored_encoding;
 
 pub use cell::*;
 pub use command::*;
@@ -23,5 +24,6 @@ pub use interface::*;
 pub use replica::*;
 pub use session::*;
 pub use state::*;
+pub use stored_encoding::{StoredValueError, decode_stored, encode_stored};
 pub use xorcast_api::{ClipDetails, Forecast, LowRendition, ORIGIN_REPORT_INTERVAL, OriginReport, Phase, Publication};
 pub use xorcast_proto::{MAX_CLIP_COUNT, list_successors};

@@ -5,9 +5,8 @@ use std::io;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::watch;
-use xorcast_control::{Command, LegacyState, Response, VenueState};
+use xorcast_control::{Command, LegacyState, Response, VenueState, decode_stored, encode_stored};
 use xorcast_proto::ListingRevision;
-use xorcast_proto::wire::{decode_message, encode_message};
 
 use crate::raft::{Application, FORMAT_VERSION, StateEncoder};
 
@@ -87,7 +86,7 @@ impl Application for SharedVenue {
             return Box::new(move || old_state.encode_state());
         }
         let state = self.read_state().clone();
-        Box::new(move || (FORMAT_VERSION, encode_message(&state)))
+        Box::new(move || (FORMAT_VERSION, encode_stored(&state)))
     }
 
     fn restore_state(&self, format_version: u32, bytes: &[u8]) -> io::Result<()> {
@@ -95,7 +94,7 @@ impl Application for SharedVenue {
             .then(|| LegacyState::decode_state(format_version, bytes))
             .transpose()
             .map_err(io::Error::other)?;
-        let state = old_state.clone().map_or_else(|| decode_message(bytes), |old_state| Ok(old_state.into()));
+        let state = old_state.clone().map_or_else(|| decode_stored(bytes), |old_state| Ok(old_state.into()));
         self.replace_state(state.map_err(io::Error::other)?);
         *self.legacy_state.lock() = old_state;
         Ok(())

@@ -1,7 +1,7 @@
 //! The replicated state: everything that must survive the loss of a replica.
 //!
-//! [`VenueState::apply`] is deterministic and accepts any command without panicking. A snapshot is the state's serde
-//! encoding, so a change to any field here needs a new format version of the store.
+//! [`VenueState::apply`] is deterministic and accepts any command without panicking. A snapshot is the state's
+//! [`encode_stored`](crate::encode_stored) encoding, so a field that is added after a release needs a serde default.
 
 mod allocation;
 mod api_writes;

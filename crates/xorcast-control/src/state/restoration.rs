@@ -76,10 +76,6 @@ pub(super) struct Restoration {
 }
 
 impl Restoration {
-    pub(super) fn for_upgrade(upgrade_revision: u64) -> Self {
-        Self { upgrade_revision, ..Self::default() }
-    }
-
     /// Returns when the latest history began, or zero if no write had preceded it.
     pub(super) fn get_history_start_time(&self) -> Timestamp {
         Timestamp(self.revision_gaps.last().filter(|gap| gap.start > 1).map_or(0, |gap| gap.end))

@@ -1,4 +1,4 @@
-//! Replays logs that releases 0.1.0 to 0.3.0 applied: random commands of every kind, accepted, refused and rejected.
+//! Replays logs that releases 0.1.0 to 0.4.0 applied: random commands of every kind, accepted, refused and rejected.
 
 use xorcast_control::{LegacyState, VenueState};
 use xorcast_proto::wire::decode_message;
@@ -22,7 +22,8 @@ fn check_replay(mut state: LegacyState, format_version: u32, fixture: &[u8]) -> 
 fn replay_from_each_snapshot_reaches_the_next() {
     let state = check_replay(LegacyState::default(), 1, include_bytes!("version1.bin"));
     let state = check_replay(state, 2, include_bytes!("version2.bin"));
-    check_replay(state, 3, include_bytes!("version3.bin"));
+    let state = check_replay(state, 3, include_bytes!("version3.bin"));
+    check_replay(state, 4, include_bytes!("version4.bin"));
 }
 
 #[test]

@@ -2,7 +2,6 @@
 
 use xorcast_control::{Command, CommandError, Phase, Response, VenueState};
 use xorcast_planner::PlacementView;
-use xorcast_proto::wire::{decode_message, encode_message};
 use xorcast_proto::*;
 
 use crate::cluster::{Cluster, PHONES_PER_CELL};
@@ -191,7 +190,10 @@ fn snapshot_restores_an_equal_state() {
     cluster.send_message(0, 1, create_report(5, false, 7));
     cluster.send_request(0, 1, "clip-20");
     cluster.advance_ms(100);
-    assert_eq!(decode_message::<VenueState>(&encode_message(&cluster.state)).unwrap(), cluster.state);
+    assert_eq!(
+        xorcast_control::decode_stored::<VenueState>(&xorcast_control::encode_stored(&cluster.state)).unwrap(),
+        cluster.state
+    );
 }
 
 #[test]

@@ -12,9 +12,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use openraft::async_runtime::WatchReceiver;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use xorcast_control::encode_stored;
 use xorcast_net::{generate_random_bytes, get_timestamp};
 use xorcast_proto::ReplicaIndex;
-use xorcast_proto::wire::encode_message;
 
 use super::appender::{Appender, BatchOffer, RETRY_INTERVAL};
 use super::network::{RaftNetwork, Request};
@@ -55,7 +55,7 @@ impl<A: Application> Proposer<A> {
 
     /// Queues `command` without waiting. `completion` must not block.
     pub fn submit_command(&self, command: &A::Command, completion: impl FnOnce(Option<A::Response>) + Send + 'static) {
-        let bytes = Bytes::from(encode_message(command).into_boxed_slice());
+        let bytes = Bytes::from(encode_stored(command).into_boxed_slice());
         let (submitted_at, completion) = (Instant::now(), Box::new(completion));
         match self.reserve_bytes(bytes.len()) {
             Some(permit) => drop(self.sender.send((Proposal::Command { bytes, submitted_at, completion }, permit))),

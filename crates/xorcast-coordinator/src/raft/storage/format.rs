@@ -7,7 +7,7 @@ pub const DATABASE_FILE: &str = "log.redb";
 pub const SNAPSHOT_FILE: &str = "snapshot";
 pub const RESTORE_MARKER_FILE: &str = "restored";
 /// Version of the data directory and of backups. It covers the encoding of commands and of the replicated state.
-pub const FORMAT_VERSION: u32 = 4;
+pub const FORMAT_VERSION: u32 = 5;
 
 /// Returns a function that adds the operation and `path` to an error.
 pub fn describe_error<E: std::fmt::Display>(operation: &str, path: &Path) -> impl Fn(E) -> io::Error {

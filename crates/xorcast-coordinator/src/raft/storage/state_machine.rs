@@ -14,6 +14,7 @@ use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::task::spawn_blocking;
+use xorcast_control::decode_stored;
 use xorcast_proto::wire::{decode_message, encode_message};
 
 use super::format::{FORMAT_VERSION, describe_error};
@@ -118,7 +119,7 @@ impl<A: Application> StateMachine<A> {
                 return Ok(());
             }
             let commands: Result<Vec<_>, _> =
-                current.iter().flat_map(|batch| &batch.commands).map(|bytes| decode_message(bytes)).collect();
+                current.iter().flat_map(|batch| &batch.commands).map(|bytes| decode_stored(bytes)).collect();
             let mut responses = application.apply_commands(&commands.map_err(io::Error::other)?).into_iter();
             for batch in current {
                 let responses = responses.by_ref().take(batch.commands.len()).collect();

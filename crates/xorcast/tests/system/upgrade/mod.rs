@@ -11,7 +11,7 @@ use xorcast_proto::CellId;
 use crate::shell::{assign_free_ports, run_script};
 
 const ARCHIVE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/system/upgrade");
-const RELEASES: [&str; 3] = ["0.1.0", "0.2.0", "0.3.0"];
+const RELEASES: [&str; 4] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"];
 const QUOTA_BYTES: u64 = 5_000_000;
 
 /// Starts every node, and saves the catalogs before the phones can change them.
@@ -123,6 +123,11 @@ async fn cluster_of_0_2_0_restarts_without_downloading_a_piece() {
 #[tokio::test]
 async fn cluster_of_0_3_0_restarts_without_downloading_a_piece() {
     check_restart_with_details("0.3.0").await;
+}
+
+#[tokio::test]
+async fn cluster_of_0_4_0_restarts_without_downloading_a_piece() {
+    check_restart_with_details("0.4.0").await;
 }
 
 /// Starts a cluster without a recorded match, whose two phones have not reconnected, and runs the script that
@@ -266,6 +271,11 @@ async fn tutorial_of_0_2_0_runs_unchanged() {
 #[tokio::test]
 async fn tutorial_of_0_3_0_runs_unchanged() {
     check_release_tutorial("0.3.0").await;
+}
+
+#[tokio::test]
+async fn tutorial_of_0_4_0_runs_unchanged() {
+    check_release_tutorial("0.4.0").await;
 }
 
 #[tokio::test]

@@ -1,0 +1,186 @@
+//! Conditional and idempotent API writes.
+
+use super::*;
+
+const MAX_APPLIED_WRITE_COUNT: usize = 1 << 16;
+const MAX_RESPONSE_CLIP_COUNT: usize = MAX_APPLIED_WRITE_COUNT;
+pub type WriteId = [u8; 16];
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct WriteConditions {
+    pub write_id: Option<WriteId>,
+    pub token_id: Option<u64>,
+    pub config_revision: Option<u64>,
+    pub phase: Option<Phase>,
+    pub manifest_key: Option<(ContentId, VerifyingKey)>,
+    pub batch_part: Option<BatchPart>,
+    pub proposed_at: Timestamp,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct AppliedWrites {
+    pub write_ids: VecDeque<WriteId>,
+    pub responses: VecDeque<(WriteId, Arc<Vec<Clip>>)>,
+    pub clip_count: usize,
+}
+
+impl AppliedWrites {
+    fn record_write(&mut self, write_id: WriteId, response: &Response) {
+        self.write_ids.push_back(write_id);
+        self.write_ids.drain(..self.write_ids.len().saturating_sub(MAX_APPLIED_WRITE_COUNT));
+        if let Response::Clips(clips) = response
+            && !clips.is_empty()
+        {
+            self.responses.push_back((write_id, Arc::new(clips.clone())));
+            self.clip_count += clips.len();
+        }
+        while let Some((_, clips)) =
+            self.responses.pop_front_if(|(_, clips)| self.clip_count - clips.len() >= MAX_RESPONSE_CLIP_COUNT)
+        {
+            self.clip_count -= clips.len();
+        }
+    }
+
+    fn repeat_response(&self, write_id: WriteId, command: &Command) -> Result<Response, CommandError> {
+        match (self.responses.iter().rev().find(|(id, _)| *id == write_id), command) {
+            (Some((_, clips)), _) => Ok(Response::Clips(clips.to_vec())),
+            (None, Command::Publish(clips)) if clips.is_empty() => Ok(Response::Clips(Vec::new())),
+            (None, Command::UpdateClips(clips)) if clips.is_empty() => Ok(Response::Clips(Vec::new())),
+            (None, Command::Publish(_) | Command::UpdateClips(_)) => Err(CommandError::SupersededWrite),
+            (None, _) => Ok(Response::Done),
+        }
+    }
+}
+
+impl State {
+    pub fn has_applied_write(&self, write_id: WriteId) -> bool {
+        self.applied_writes.write_ids.contains(&write_id)
+    }
+
+    pub fn find_repeated_result(
+        &self,
+        write_id: Option<WriteId>,
+        command: &Command,
+    ) -> Option<Result<Response, CommandError>> {
+        let write_id =
+            write_id.filter(|&write_id| can_undo_later_writes(command) && self.has_applied_write(write_id))?;
+        Some(self.applied_writes.repeat_response(write_id, command))
+    }
+
+    pub fn merge_batch(&self, last_part: BatchPart, last_command: &Command) -> Result<Command, CommandError> {
+        self.staged_parts.merge_parts(last_part, self.config.revision, last_command)
+    }
+
+    pub fn is_repeated_write(&self, command: &Command) -> bool {
+        let Command::ApiWrite { conditions, .. } = command else { return false };
+        conditions.write_id.is_some_and(|write_id| self.has_applied_write(write_id))
+    }
+
+    pub fn apply_api_write(
+        &mut self,
+        base_revision: u64,
+        conditions: &WriteConditions,
+        command: &Command,
+    ) -> Result<Response, CommandError> {
+        let write_id = conditions.write_id.filter(|_| can_undo_later_writes(command));
+        if let Some(result) = self.find_repeated_result(write_id, command) {
+            return result;
+        }
+        self.check_conditions(conditions)?;
+        let match_number = self.get_match_number();
+        let result = match conditions.batch_part {
+            None | Some(BatchPart { part_index: 0, is_last: true, .. }) => {
+                self.apply_unless_superseded(base_revision, command)
+            }
+            Some(part) if part.is_last => self.apply_batch(base_revision, part, command),
+            Some(part) => {
+                self.staged_parts.stage_part(part, self.config.revision, command)?;
+                return Ok(Response::Clips(Vec::new()));
+            }
+        };
+        if self.get_match_number() != match_number {
+            self.totals.match_ended_at = conditions.proposed_at;
+        }
+        if let (Some(write_id), Ok(response)) = (write_id, &result) {
+            self.applied_writes.record_write(write_id, response);
+        }
+        result
+    }
+
+    fn apply_unless_superseded(&mut self, base_revision: u64, command: &Command) -> Result<Response, CommandError> {
+        self.write_revisions.check_conflicts(command, base_revision)?;
+        let result = self.try_apply(command);
+        self.write_revisions.record_write(command, result.is_err());
+        let Ok(Response::Published(versions)) = result else { return result };
+        let describe_version =
+            |version: &ClipVersion| self.describe_version(&self.catalog.versions[&version.content].clip_id, version);
+        Ok(Response::Clips(versions.iter().map(describe_version).collect()))
+    }
+
+    fn apply_batch(
+        &mut self,
+        base_revision: u64,
+        last_part: BatchPart,
+        last_command: &Command,
+    ) -> Result<Response, CommandError> {
+        let command = self.merge_batch(last_part, last_command)?;
+        let result = self.apply_with_weights(base_revision, &command, self.staged_parts.list_weights(last_part));
+        // The client repeats only the last part after a conflict.
+        if !matches!(result, Err(CommandError::WriteConflict(_))) {
+            self.staged_parts.remove_batch(last_part.batch_id);
+        }
+        result
+    }
+
+    fn apply_with_weights(
+        &mut self,
+        mut base_revision: u64,
+        command: &Command,
+        weights: Vec<Forecast>,
+    ) -> Result<Response, CommandError> {
+        if let Command::Publish(publications) = command
+            && !weights.is_empty()
+            && self.write_revisions.check_conflicts(command, base_revision).is_ok()
+            && self.catalog.clone().publish_clips(publications).is_ok()
+        {
+            self.apply_unless_superseded(base_revision, &Command::SetForecast(weights))?;
+            // `weights` can name a clip of `command`, which is no conflict.
+            base_revision = self.write_revisions.latest;
+        }
+        self.apply_unless_superseded(base_revision, command)
+    }
+
+    fn check_conditions(&self, conditions: &WriteConditions) -> Result<(), CommandError> {
+        let has_other_signer = |(first_content, key): (ContentId, VerifyingKey)| {
+            self.list_manifests().any(|(content, signed)| content >= first_content && !signed.is_signed_by(key))
+        };
+        let changed_target = if conditions.token_id.is_some_and(|id| self.revoked_token_ids.contains(&id)) {
+            return Err(CommandError::RevokedIssuer);
+        } else if conditions.config_revision.is_some_and(|revision| revision != self.config.revision) {
+            "the configuration"
+        } else if conditions.phase.is_some_and(|phase| phase != self.phase) {
+            "the phase"
+        } else if conditions.manifest_key.is_some_and(has_other_signer) {
+            "the catalog"
+        } else {
+            return Ok(());
+        };
+        Err(CommandError::WriteConflict(changed_target.to_owned()))
+    }
+}
+
+fn can_undo_later_writes(command: &Command) -> bool {
+    use Command::*;
+    matches!(
+        command,
+        SetPhase(_)
+            | ChangePhase(_)
+            | SetPeering(_)
+            | ImportSeats(_)
+            | Publish(_)
+            | UpdateClips(_)
+            | SetForecast(_)
+            | TakeDown { .. }
+            | SetConfig { .. }
+    )
+}

@@ -1,0 +1,131 @@
+//! Enrolments and placement records.
+
+use super::*;
+
+const MAX_RETRACTED_PIECES_PER_PHONE: usize = 1 << 16;
+const MAX_CLAIMED_ROLE: u32 = 1 << 16;
+pub fn check_claimed_role(cached_role: Option<Role>) -> Option<Role> {
+    cached_role.filter(|role| role.0 <= MAX_CLAIMED_ROLE)
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PhoneEntry {
+    pub ticket_cell: CellId,
+    pub role: Role,
+    pub quota_bytes: u64,
+    pub report_sequence: u64,
+    pub prefix_lengths: Bytes,
+    pub retracted: BTreeMap<Slot, Vec<PieceIndex>>,
+}
+
+impl PhoneEntry {
+    pub fn get_prefix_length(&self, slot: Slot) -> u32 {
+        self.prefix_lengths.as_chunks().0.get(slot as usize).map_or(0, |&bytes| u16::from_le_bytes(bytes).into())
+    }
+
+    fn set_records<'a>(
+        &mut self,
+        holder_counts: &mut Vec<u32>,
+        records: impl Iterator<Item = (Slot, u32, &'a [PieceIndex])>,
+    ) {
+        let mut prefix_lengths = self.prefix_lengths.as_chunks::<2>().0.to_vec();
+        let mut retracted_count: usize = self.retracted.values().map(Vec::len).sum();
+        for (slot, mut prefix_length, retracted) in records {
+            retracted_count -= self.retracted.remove(&slot).map_or(0, |pieces| pieces.len());
+            if retracted_count + retracted.len() > MAX_RETRACTED_PIECES_PER_PHONE {
+                prefix_length = 0;
+            } else if prefix_length > 0 && !retracted.is_empty() {
+                retracted_count += retracted.len();
+                self.retracted.insert(slot, retracted.to_vec());
+            }
+            prefix_lengths.resize(prefix_lengths.len().max(slot as usize + 1), [0; 2]);
+            holder_counts.resize(holder_counts.len().max(slot as usize + 1), 0);
+            holder_counts[slot as usize] += u32::from(prefix_length > 0);
+            holder_counts[slot as usize] -= u32::from(prefix_lengths[slot as usize] != [0; 2]);
+            prefix_lengths[slot as usize] = u16::try_from(prefix_length).unwrap_or(u16::MAX).to_le_bytes();
+        }
+        self.prefix_lengths = Bytes::copy_from_slice(prefix_lengths.as_flattened());
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PhoneTable {
+    pub entries: FxHashMap<PhoneId, PhoneEntry>,
+    pub role_counts: BTreeMap<CellId, Vec<u32>>,
+    pub holder_counts: Vec<u32>,
+}
+
+impl PhoneTable {
+    pub fn enrol_phone(
+        &mut self,
+        phone: PhoneId,
+        ticket_cell: CellId,
+        quota_bytes: u64,
+        cached_role: Option<Role>,
+    ) -> Role {
+        let previous = self.entries.get(&phone);
+        if let Some(entry) = previous {
+            self.role_counts.entry(entry.ticket_cell).and_modify(|counts| counts[entry.role.0 as usize] -= 1);
+        }
+        let counts = self.role_counts.entry(ticket_cell).or_default();
+        let find_free_role = || counts.iter().position(|&count| count == 0).unwrap_or(counts.len());
+        let role = check_claimed_role(cached_role).or(previous.map(|entry| entry.role));
+        let role = role.map_or_else(find_free_role, |role| role.0 as usize);
+        counts.resize(counts.len().max(role + 1), 0);
+        counts[role] += 1;
+        let entry = self.entries.entry(phone).or_default();
+        if entry.role != Role(role as u32) {
+            // The records are of the other role's pieces. The lower sequence makes the phone report all of its own.
+            entry.set_records(
+                &mut self.holder_counts,
+                (0..entry.prefix_lengths.len() as Slot / 2).map(create_empty_record),
+            );
+            entry.report_sequence = 0;
+        }
+        (entry.ticket_cell, entry.role, entry.quota_bytes) = (ticket_cell, Role(role as u32), quota_bytes);
+        entry.role
+    }
+
+    pub fn record_placement(
+        &mut self,
+        catalog: &Catalog,
+        phone: PhoneId,
+        sequence: u64,
+        is_full: bool,
+        holdings: &[Holding],
+    ) -> Result<(), CommandError> {
+        let entry = self.entries.get_mut(&phone).ok_or(CommandError::NotEnrolled(phone))?;
+        if sequence < entry.report_sequence {
+            return Err(CommandError::StaleReport { sequence, recorded_sequence: entry.report_sequence });
+        }
+        entry.report_sequence = sequence;
+        let cleared_slots = 0..if is_full { entry.prefix_lengths.len() as Slot / 2 } else { 0 };
+        entry.set_records(
+            &mut self.holder_counts,
+            cleared_slots.map(create_empty_record).chain(holdings.iter().filter_map(|holding| {
+                Some((
+                    catalog.versions.get(&holding.content)?.slot,
+                    holding.prefix_length,
+                    holding.retracted.as_slice(),
+                ))
+            })),
+        );
+        Ok(())
+    }
+
+    pub fn count_holders(&self, slot: Slot) -> usize {
+        self.holder_counts.get(slot as usize).map_or(0, |&count| count as usize)
+    }
+
+    pub fn clear_slots(&mut self, slots: &BTreeSet<Slot>) {
+        for entry in self.entries.values_mut() {
+            if slots.iter().any(|&slot| entry.get_prefix_length(slot) > 0) {
+                entry.set_records(&mut self.holder_counts, slots.iter().copied().map(create_empty_record));
+            }
+        }
+    }
+}
+
+fn create_empty_record<'a>(slot: Slot) -> (Slot, u32, &'a [PieceIndex]) {
+    (slot, 0, &[])
+}
