@@ -275,6 +275,30 @@ mod tests {
         tokio::time::timeout(TIMEOUT, status.wait_for(|status| status.is_sharing)).await.unwrap().unwrap();
     }
 
+    /// journal/bugs/write-errors-renew-upload-budget.md
+    #[tokio::test]
+    async fn budget_pauses_sharing_until_the_upload_count_can_be_written() {
+        let (_directory, phone, mut receiver) = start_sharer_with_budget().await;
+        let (driver, mut status) = (&phone.driver, phone.watch_status());
+        let get_pause_end = || driver.delivery.lock().transmissions.paused_until;
+        driver.storage.settings_file.reopen_read_only();
+        transmit_stripe(&phone, 1);
+        tokio::time::timeout(TIMEOUT, status.wait_for(|status| !status.is_sharing)).await.unwrap().unwrap();
+        let first_pause_end = get_pause_end();
+        let wait_for_pause_end = async {
+            while get_pause_end() == first_pause_end {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::time::timeout(TIMEOUT, wait_for_pause_end).await.unwrap();
+        assert!(get_pause_end().is_some(), "sharing has resumed without a write");
+
+        driver.storage.settings_file.reopen().unwrap();
+        tokio::time::timeout(TIMEOUT, status.wait_for(|status| status.is_sharing)).await.unwrap().unwrap();
+        transmit_stripe(&phone, 2);
+        assert_eq!(receive_stripe(&mut receiver).await, 2, "the frames were sent without their count");
+    }
+
     #[tokio::test]
     async fn stalled_read_pauses_sharing_and_blocks_no_access_to_the_index() {
         let (_directory, phone, _receiver) = start_sharer_with_budget().await;
