@@ -113,21 +113,20 @@ impl Download {
     }
 
     /// Starts `segment` again with a new symbol log, because the old one or the completed clip is damaged.
-    pub fn restart_segment(&mut self, segment: usize, storage: &dyn Storage) -> io::Result<()> {
+    pub fn restart_segment(&mut self, segment: usize, storage: &dyn Storage) {
         self.segments[segment]
             .restart_collection(&list_cached_pieces(self.content, &self.manifest.payload, storage)[segment], storage)
     }
 
     /// Decodes all segments again into a new buffer, because the old one has changed verified bytes.
-    pub fn replace_clip_buffer(&mut self, storage: &dyn Storage) -> io::Result<()> {
-        self.clip = storage.create_buffer(self.manifest.payload.size_bytes)?;
+    pub fn replace_clip_buffer(&mut self, storage: &dyn Storage) {
+        self.clip = storage.create_replacement_buffer(self.manifest.payload.size_bytes);
         (self.source_bytes, self.seek) = Default::default();
         let cached_pieces = list_cached_pieces(self.content, &self.manifest.payload, storage);
         let codewords = Codeword::list_all(&self.manifest.payload, &self.clip);
         for ((segment, codeword), pieces) in self.segments.iter_mut().zip(codewords).zip(cached_pieces) {
-            segment.restart_decoding(codeword, &pieces, storage)?;
+            segment.restart_decoding(codeword, &pieces, storage);
         }
-        Ok(())
     }
 
     /// Content without a duration is paced as if it lasted `default_duration`.

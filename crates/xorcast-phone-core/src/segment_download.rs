@@ -12,13 +12,13 @@ use std::sync::Arc;
 use xorcast_coding::{FingerprintKey, get_stripe_range};
 use xorcast_proto::{PhoneId, PieceIndex, PieceSet, StripeIndex, Timestamp, count_primary_pieces};
 
-use crate::Storage;
 use crate::audit::{AuditState, Auditor};
 use crate::codeword::Codeword;
 use crate::job::SegmentTask;
 use crate::surplus_repair::SurplusRepair;
 use crate::symbol_check::SymbolCheck;
 use crate::symbol_store::{Selection, Source, SymbolStore, Validity, find_span};
+use crate::{Buffer, Storage};
 
 /// A job takes this many symbols, but at least one stripe or piece. This bounds the time for which it delays the job
 /// of an earlier segment or of another download.
@@ -46,6 +46,10 @@ pub(crate) struct SegmentDownload {
     damaged_stripes: Vec<StripeIndex>,
 }
 
+fn count_log_bytes(codeword: &Codeword) -> u64 {
+    u64::from(codeword.manifest.source_piece_count) * codeword.manifest.geometry.piece_bytes()
+}
+
 impl SegmentDownload {
     /// `cached_pieces` is `None` if the clip's buffer already has the segment's bytes.
     pub fn new(
@@ -53,10 +57,18 @@ impl SegmentDownload {
         cached_pieces: Option<&[PieceIndex]>,
         storage: &dyn Storage,
     ) -> io::Result<Self> {
+        let log_buffer = storage.create_buffer(cached_pieces.map_or(0, |_| count_log_bytes(&codeword)))?;
+        Ok(Self::with_log(codeword, cached_pieces, log_buffer))
+    }
+
+    fn with_replacement_log(codeword: Arc<Codeword>, cached_pieces: &[PieceIndex], storage: &dyn Storage) -> Self {
+        let log_buffer = storage.create_replacement_buffer(count_log_bytes(&codeword));
+        Self::with_log(codeword, Some(cached_pieces), log_buffer)
+    }
+
+    fn with_log(codeword: Arc<Codeword>, cached_pieces: Option<&[PieceIndex]>, log_buffer: Arc<dyn Buffer>) -> Self {
         let manifest = &codeword.manifest;
-        let padded_bytes = u64::from(manifest.source_piece_count) * manifest.geometry.piece_bytes();
-        let log_buffer = storage.create_buffer(cached_pieces.map_or(0, |_| padded_bytes))?;
-        Ok(Self {
+        Self {
             store: SymbolStore::new(manifest, cached_pieces.unwrap_or_default(), log_buffer),
             is_stored: cached_pieces.is_none(),
             loaded_count: 0,
@@ -69,31 +81,24 @@ impl SegmentDownload {
             is_replacing_symbols: false,
             restart_count: 0,
             damaged_stripes: Vec::new(),
-        })
+        }
     }
 
     /// Discards all symbols. The decoded stripes remain, so no readable byte is written again.
-    pub fn restart_collection(&mut self, cached_pieces: &[PieceIndex], storage: &dyn Storage) -> io::Result<()> {
-        let restarted = Self::new(self.codeword.clone(), Some(cached_pieces), storage)?;
+    pub fn restart_collection(&mut self, cached_pieces: &[PieceIndex], storage: &dyn Storage) {
+        let restarted = Self::with_replacement_log(self.codeword.clone(), cached_pieces, storage);
         let undecoded_stripes = std::mem::take(&mut self.undecoded_stripes);
         *self = Self { undecoded_stripes, restart_count: self.restart_count + 1, ..restarted };
-        Ok(())
     }
 
     /// Makes a decoded segment decode into `codeword` from the symbols that it has. A stored segment has none.
-    pub fn restart_decoding(
-        &mut self,
-        codeword: Arc<Codeword>,
-        cached_pieces: &[PieceIndex],
-        storage: &dyn Storage,
-    ) -> io::Result<()> {
+    pub fn restart_decoding(&mut self, codeword: Arc<Codeword>, cached_pieces: &[PieceIndex], storage: &dyn Storage) {
         if self.is_stored {
-            *self = Self::new(codeword, Some(cached_pieces), storage)?;
-            return Ok(());
+            *self = Self::with_replacement_log(codeword, cached_pieces, storage);
+            return;
         }
         (self.codeword, self.undecoded_stripes) = (codeword, self.store.list_stripes().collect());
         self.end_repair();
-        Ok(())
     }
 
     /// Discards the symbols at `positions`, which the storage has damaged. Returns `false`, and does nothing, if there

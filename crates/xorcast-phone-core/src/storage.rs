@@ -41,6 +41,12 @@ pub trait Storage: Send + Sync {
     /// Returns an empty temporary buffer, which is freed when dropped. It can grow beyond `expected_bytes`.
     fn create_buffer(&self, expected_bytes: u64) -> io::Result<Arc<dyn Buffer>>;
 
+    /// Like [`Self::create_buffer`], for a download that replaces a damaged buffer. Its request has been accepted, so
+    /// the bytes that the storage cannot take stay on the heap.
+    fn create_replacement_buffer(&self, expected_bytes: u64) -> Arc<dyn Buffer> {
+        self.create_buffer(expected_bytes).unwrap_or_else(|_| Arc::new(MemoryBuffer::default()))
+    }
+
     /// Returns whether `buffer_count` buffers of `expected_bytes` each would exceed the free space.
     fn lacks_space(&self, buffer_count: u64, expected_bytes: u64) -> bool {
         self.create_buffer(buffer_count * expected_bytes).is_err_and(|error| error.kind() == io::ErrorKind::StorageFull)

@@ -43,6 +43,11 @@ pub fn create_buffer(directory: &Path, expected_bytes: u64) -> io::Result<Arc<dy
     Ok(buffer)
 }
 
+/// Returns an empty temporary buffer that needs no free space. Only the blocks that `directory` refuses use the heap.
+pub(crate) fn create_unreserved_buffer(directory: &Path) -> Arc<dyn Buffer> {
+    FileBuffer::new(directory, 0)
+}
+
 /// Fails if a buffer of `expected_bytes` and its copy in the cache would leave less than `min_free_bytes` in `directory`.
 pub(crate) fn check_fill_buffer_space(directory: &Path, expected_bytes: u64, min_free_bytes: u64) -> io::Result<()> {
     if expected_bytes <= MAX_MEMORY_BUFFER_BYTES {

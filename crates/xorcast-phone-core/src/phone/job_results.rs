@@ -60,7 +60,7 @@ impl Phone {
             TaskOutcome::ClipVerified { is_correct: false } => {
                 download.restart_count += 1;
                 require_restart_count(download.restart_count)?;
-                download.replace_clip_buffer(&*self.storage)?;
+                download.replace_clip_buffer(&*self.storage);
                 self.report_restart(now, index, outputs);
             }
             TaskOutcome::RecoveryPiecesEncoded(_) => unreachable!("the job of an offered clip names no download"),
@@ -168,7 +168,7 @@ impl Phone {
     ) -> Result<(), DownloadError> {
         require_restart_count(self.downloads[index].segments[segment].restart_count + 1)?;
         self.set_check(now, index, segment, None, outputs);
-        self.downloads[index].restart_segment(segment, &*self.storage)?;
+        self.downloads[index].restart_segment(segment, &*self.storage);
         self.downloads[index].require_full_cache_check();
         self.report_restart(now, index, outputs);
         Ok(())

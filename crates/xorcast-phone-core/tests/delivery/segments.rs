@@ -266,6 +266,25 @@ fn unreadable_log_of_a_decoded_segment_is_collected_again_for_the_second_decodin
     assert_eq!(fixture.verify_completion(1, &clip), [0.0, 0.0, 0.0, 44.0]);
 }
 
+/// journal/bugs/damage-on-full-disk-fails-request.md
+#[test]
+fn damaged_file_and_log_are_replaced_on_a_full_disk() {
+    let (mut fixture, clip) = start_download();
+    fixture.deliver_pieces(PEER, &clip, clip.list_pieces(0, 0..4));
+    let buffers = fixture.storage.list_buffers();
+    buffers[0].damage_byte(100);
+    *buffers[1].read_error.lock().unwrap() = Some(io::ErrorKind::UnexpectedEof);
+    fixture.storage.is_full.store(true, std::sync::atomic::Ordering::Relaxed);
+    fixture.deliver_pieces(PEER, &clip, [clip.list_pieces(1, 0..10), clip.list_pieces(2, 0..30)].concat());
+    fixture.deliver_pieces(PEER, &clip, clip.list_pieces(0, 0..4));
+    let Some(RequestEvent::Completed(completed)) = fixture.get_last_event(1) else {
+        panic!("expected Completed; the last event is {:?}", fixture.get_last_event(1));
+    };
+    let mut bytes = vec![0; clip.bytes.len()];
+    completed.buffer.read_at(0, &mut bytes).unwrap();
+    assert!(bytes == clip.bytes);
+}
+
 /// journal/bugs/unreadable-symbol-log-fails-request.md
 #[test]
 fn unreadable_log_fails_the_request_after_two_restarts_or_on_a_full_disk() {
