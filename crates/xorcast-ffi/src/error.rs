@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use xorcast_phone::{DownloadError, PosterError, RefusalReason, RequestError, StartError};
 
-#[derive(Debug, thiserror::Error, uniffi::Error)]
+#[derive(Clone, Debug, thiserror::Error, uniffi::Error)]
 pub enum PhoneError {
     /// The cluster configuration, the token or another option is invalid.
     #[error("{detail}")]

@@ -3,21 +3,26 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use xorcast_phone::{Battery, CellId, SharingLimits};
 
 use crate::catalog::Catalog;
 use crate::error::PhoneError;
 use crate::request::{Clip, ClipRequest, ClipStream};
 use crate::types::{PhoneOptions, Status, parse_cluster_config};
-use crate::{run_final_task, run_task};
+use crate::{RUNTIME, run_final_task, run_task};
 
 /// A running phone. Destroying it stops the phone.
 #[derive(uniffi::Object)]
-pub struct Phone(Mutex<Option<xorcast_phone::Phone>>);
+pub struct Phone {
+    phone: Mutex<Option<xorcast_phone::Phone>>,
+    /// Present once the first `stop` has released the data directory.
+    stop_result: watch::Sender<Option<Result<(), PhoneError>>>,
+}
 
 impl Phone {
     fn call_phone<T>(&self, method: impl FnOnce(&xorcast_phone::Phone) -> T) -> Result<T, PhoneError> {
-        self.0.lock().as_ref().map(method).ok_or(PhoneError::Stopped)
+        self.phone.lock().as_ref().map(method).ok_or(PhoneError::Stopped)
     }
 }
 
@@ -26,13 +31,20 @@ impl Phone {
     /// Starts a phone, which connects and enrols in the background.
     #[uniffi::constructor]
     pub async fn start(options: PhoneOptions) -> Result<Self, PhoneError> {
-        Ok(Self(Mutex::new(Some(run_final_task(xorcast_phone::Phone::start(options.try_into()?)).await?))))
+        let phone = run_final_task(xorcast_phone::Phone::start(options.try_into()?)).await?;
+        Ok(Self { phone: Mutex::new(Some(phone)), stop_result: watch::Sender::default() })
     }
 
-    /// Cancels the open requests and releases the data directory. Idempotent.
+    /// Cancels the open requests and releases the data directory. Every call returns after that, with the same result,
+    /// also if an earlier one is running or has been cancelled.
     pub async fn stop(&self) -> Result<(), PhoneError> {
-        let Some(phone) = self.0.lock().take() else { return Ok(()) };
-        Ok(run_final_task(phone.stop()).await?)
+        if let Some(phone) = self.phone.lock().take() {
+            let result = self.stop_result.clone();
+            RUNTIME.spawn(async move { result.send_replace(Some(phone.stop().await.map_err(PhoneError::from))) });
+        }
+        let mut results = self.stop_result.subscribe();
+        let wait_for_result = async move { results.wait_for(Option::is_some).await.ok()?.clone() };
+        run_final_task(wait_for_result).await.unwrap_or(Err(PhoneError::Stopped))
     }
 
     pub fn get_status(&self) -> Result<Status, PhoneError> {

@@ -1,6 +1,7 @@
 """The generated bindings against a running cluster. `check-bindings` runs this."""
 
 import asyncio
+import fcntl
 import itertools
 import os
 import random
@@ -11,6 +12,7 @@ import unittest
 import urllib.request
 from collections.abc import Callable
 from datetime import timedelta
+from pathlib import Path
 from typing import Any, ClassVar
 from unittest import mock
 
@@ -85,6 +87,18 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         with mock.patch.object(loop, "call_soon_threadsafe", schedule_and_sleep):
             await phone.stop()
         self.assertEqual(calling_threads, set())
+
+    async def test_every_stop_waits_until_the_directory_is_released(self) -> None:
+        """journal/bugs/second-stop-returns-early.md"""
+        options = self.build_options()
+        for _ in range(10):
+            phone = await xorcast.Phone.start(options)
+            first_stop = asyncio.create_task(phone.stop())
+            await asyncio.sleep(0)
+            await phone.stop()
+            with (Path(options.data_directory) / "settings").open() as settings_file:
+                fcntl.flock(settings_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            await first_stop
 
     async def test_clip_arrives_from_a_peer(self) -> None:
         await self.start_sharer(upload_budget_bytes=None)
