@@ -101,9 +101,15 @@ impl Phone {
         self.driver.update_quota(|quota| (quota.total_bytes, quota.follows_typical_quota) = (quota_bytes, false));
     }
 
-    /// Takes effect at once. The future completes when the consent is on disk; dropping it does not cancel the write.
+    /// Takes effect at once. The future completes when the consent is on disk and, after an opt-out, when the
+    /// operating system holds no frame of the phone. Dropping it does not cancel the write.
     pub fn set_consent(&self, has_consent: bool) -> impl Future<Output = io::Result<()>> + use<> {
-        self.driver.change_settings(has_consent, move |settings| settings.has_consent = has_consent)
+        let save = self.driver.change_settings(has_consent, move |settings| settings.has_consent = has_consent);
+        let drain = (!has_consent).then(|| self.driver.wait_until_radio_drained());
+        async {
+            futures_util::future::OptionFuture::from(drain).await;
+            save.await
+        }
     }
 
     /// Changes when a deletion of the data directory has withdrawn the consent.

@@ -14,6 +14,6 @@ pub use bus_protocol::{CellStatistics, ControlError};
 pub use control_client::*;
 pub use event_batch::EventBatch;
 pub use multicast::*;
-pub use radio::Radio;
+pub use radio::{Radio, RadioSender};
 pub use server::*;
 pub use xorcast_radio_core::*;

@@ -3,6 +3,7 @@
 //! A datagram is a postcard-encoded [`DatagramHeader`] followed by one frame. A [`Bus`] with this phone as its only
 //! station paces, expires, purges and confirms the phone's frames; the link layer arbitrates between phones.
 //! The pacer stops while the link is congested, so the kernel holds one frame that a purge or its expiry would miss.
+//! [`crate::RadioSender::wait_until_drained`] returns when that frame has left.
 //! The header's sender is not authenticated, so only the network can vouch for it.
 //!
 //! Without a usable interface, or while the system rejects its datagrams, the phone has no cell, so no planner counts
@@ -194,14 +195,15 @@ impl MulticastLink {
                 },
                 Some(_) = async { Some(self.sockets.as_ref()?.receiver.readable().await) } => {
                     self.receive_datagrams(commands);
-                    self.advance_pacer(&mut pacer);
+                    self.advance_pacer(&mut pacer, commands);
                 }
                 Some(_) = async { Some(self.sockets.as_ref()?.sender.writable().await) }, if self.is_congested => {
                     self.is_congested = false;
                     pacer.set_rate(get_timestamp() - MAX_CONGESTION_CREDIT, mbit_s);
                 }
-                () = sleep_until(pacer.next_timeout()) => self.advance_pacer(&mut pacer),
+                () = sleep_until(pacer.next_timeout()) => self.advance_pacer(&mut pacer, commands),
             }
+            commands.set_sending(self.is_congested && self.sockets.is_some());
             if self.sockets.is_none() && self.cell.take().is_some() {
                 commands.push_command(RadioCommand::Purge);
                 append_event(&mut self.records, RadioEvent::Cell(None));
@@ -214,14 +216,14 @@ impl MulticastLink {
         }
     }
 
-    /// Sends the frames that are due, one at a time, until the link is congested.
-    fn advance_pacer(&mut self, pacer: &mut Bus) {
+    /// Sends the frames that are due, one at a time, until the link is congested or a `Purge` is queued.
+    fn advance_pacer(&mut self, pacer: &mut Bus, commands: &CommandQueue) {
         let now = get_timestamp();
         // After a suspension, the pacer must not catch up with expired frames. Setting the rate restarts it at `now`.
         if !self.is_congested && pacer.next_timeout().is_some_and(|timeout| timeout + FRAME_LIFETIME < now) {
             pacer.set_rate(now, self.config.mbit_s);
         }
-        while let Some(timeout) = pacer.next_timeout().filter(|&timeout| timeout <= now) {
+        while let Some(timeout) = pacer.next_timeout().filter(|&timeout| timeout <= now && commands.begin_sending()) {
             pacer.advance_time(timeout, self);
             if !self.is_congested && self.sockets.as_ref().is_some_and(|sockets| !sockets.is_writable()) {
                 self.is_congested = true;

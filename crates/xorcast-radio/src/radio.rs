@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::AbortHandle;
 use xorcast_proto::ContentId;
 
@@ -26,6 +26,8 @@ pub(crate) struct QueuedCommands {
 pub(crate) struct CommandQueue {
     state: Mutex<QueuedCommands>,
     wakeup: Notify,
+    /// The back end is passing frames to the system, or the system holds one. No `Purge` reaches those.
+    is_sending: watch::Sender<bool>,
 }
 
 impl CommandQueue {
@@ -57,6 +59,20 @@ impl CommandQueue {
         None
     }
 
+    /// Returns whether the back end may pass a frame to the system, which it may not while a `Purge` is queued.
+    pub fn begin_sending(&self) -> bool {
+        let state = self.lock_state();
+        let is_permitted = !state.commands.iter().any(|command| matches!(command, RadioCommand::Purge));
+        if is_permitted {
+            self.set_sending(true);
+        }
+        is_permitted
+    }
+
+    pub fn set_sending(&self, is_sending: bool) {
+        self.is_sending.send_if_modified(|current| std::mem::replace(current, is_sending) != is_sending);
+    }
+
     /// Cancel safe.
     pub async fn pop_command(&self) -> RadioCommand {
         loop {
@@ -74,10 +90,36 @@ impl CommandQueue {
     }
 }
 
-/// Created by [`Radio::connect_to_bus`] or [`Radio::open_multicast`]. Dropping it closes the link.
-pub struct Radio {
+/// Passes commands to a [`Radio`] from any thread. Cheap to clone.
+#[derive(Clone)]
+pub struct RadioSender {
     commands: Arc<CommandQueue>,
     event_sender: mpsc::Sender<EventBatch>,
+}
+
+impl RadioSender {
+    /// Never waits. After a `Purge`, the back end starts no frame of an earlier `Transmit`.
+    pub fn send_command(&self, command: RadioCommand) {
+        if let Some(RadioCommand::Transmit { confirmation: Some(id), .. }) = self.commands.push_command(command) {
+            let event = RadioEvent::Confirmation { id, outcome: TransmitOutcome::Dropped };
+            // If both queues are full, the planner's timeout replaces the confirmation.
+            let _ = self.event_sender.try_send(EventBatch::from_event(event));
+        }
+    }
+
+    /// Waits until the operating system holds no frame of the phone, or the radio is closed.
+    pub async fn wait_until_drained(&self) {
+        let mut is_sending = self.commands.is_sending.subscribe();
+        tokio::select! {
+            _ = is_sending.wait_for(|&is_sending| !is_sending) => {}
+            () = self.event_sender.closed() => {}
+        }
+    }
+}
+
+/// Created by [`Radio::connect_to_bus`] or [`Radio::open_multicast`]. Dropping it closes the link.
+pub struct Radio {
+    sender: RadioSender,
     events: mpsc::Receiver<EventBatch>,
     task: AbortHandle,
 }
@@ -90,16 +132,16 @@ impl Radio {
         let commands = Arc::new(CommandQueue::default());
         let (event_sender, events) = mpsc::channel(MAX_QUEUED_EVENT_BATCHES);
         let task = tokio::spawn(run_back_end(commands.clone(), event_sender.clone())).abort_handle();
-        Self { commands, event_sender, events, task }
+        Self { sender: RadioSender { commands, event_sender }, events, task }
     }
 
-    /// Never waits.
+    pub fn get_sender(&self) -> &RadioSender {
+        &self.sender
+    }
+
+    /// See [`RadioSender::send_command`].
     pub fn send_command(&self, command: RadioCommand) {
-        if let Some(RadioCommand::Transmit { confirmation: Some(id), .. }) = self.commands.push_command(command) {
-            let event = RadioEvent::Confirmation { id, outcome: TransmitOutcome::Dropped };
-            // If both queues are full, the planner's timeout replaces the confirmation.
-            let _ = self.event_sender.try_send(EventBatch::from_event(event));
-        }
+        self.sender.send_command(command);
     }
 
     /// Waits for the next events. The first one is [`RadioEvent::Cell`]. Cancel safe.

@@ -10,7 +10,7 @@ use tokio::task::JoinHandle;
 use xorcast_net::{Rejection, Token, TokenError, get_timestamp};
 use xorcast_phone_core::{Job, JobWorkspace, OriginIndex, Output, Phone as Delivery};
 use xorcast_proto::{FillReport, OriginRequest, PhoneMessage, ReplicaIndex, RequestSerial, Timestamp};
-use xorcast_radio::RadioCommand;
+use xorcast_radio::{RadioCommand, RadioSender};
 
 use super::Driver;
 use super::replica_sender::ReplicaSender;
@@ -29,10 +29,11 @@ const STALL_GRACE_PERIOD: Duration = Duration::from_millis(5);
 const UPLOAD_SAVE_INTERVAL: Duration = Duration::from_secs(1);
 const REVOCATION: Rejection = Rejection::Token(TokenError::Revoked);
 
-/// The tasks that perform outputs. The first two move each item to a bounded queue at once, and the state machine
-/// has at most one job per download or offered clip.
+/// The tasks that perform outputs. The one for `origins` moves each item to a bounded queue at once, and the state
+/// machine has at most one job per download or offered clip.
 pub(super) struct OutputQueues {
-    pub radio: mpsc::UnboundedSender<RadioCommand>,
+    /// No queue precedes the radio's own, so that no frame can overtake the `Purge` of an opt-out.
+    pub radio: Option<RadioSender>,
     pub origins: mpsc::UnboundedSender<(OriginIndex, OriginRequest)>,
     pub urgent_jobs: mpsc::UnboundedSender<Job>,
     /// Offered clips are encoded separately, so that no request waits for one.
@@ -75,6 +76,12 @@ impl DeliveryState {
         let is_standby = self.machine.get_epoch().is_some_and(|epoch| epoch.replica != replica);
         if !(is_standby && matches!(message, PhoneMessage::Fill(FillReport::Demand { .. }))) {
             _ = self.replicas.get(&replica).map(|sender| sender.send(message));
+        }
+    }
+
+    pub fn send_radio_command(&self, command: RadioCommand) {
+        if let Some(radio) = &self.queues.radio {
+            radio.send_command(command);
         }
     }
 
@@ -127,10 +134,8 @@ impl Driver {
 
     /// A send fails only if its connection is ending, which the state machine then learns, or if the phone is stopping.
     fn dispatch_output(&self, state: &mut DeliveryState, now: Timestamp, output: Output) {
-        if let Output::SendToReplica { message: PhoneMessage::RenewLease { .. }, .. }
-        | Output::Radio(RadioCommand::Transmit { .. }) = output
-        {
-            self.consent_used.notify_one();
+        if let Output::SendToReplica { message: PhoneMessage::RenewLease { .. }, .. } = output {
+            self.lease_renewed.notify_one();
         }
         match output {
             Output::SendToReplica { replica, message } => {
@@ -139,13 +144,13 @@ impl Driver {
             Output::SendToOrigin { origin, request } => _ = state.queues.origins.send((origin, request)),
             Output::Radio(RadioCommand::Transmit { frames, confirmation }) => {
                 let frames = if state.is_corrupting_payloads { frames.corrupt_payloads() } else { frames };
-                state.transmissions.unsaved.push((frames, confirmation));
+                state.transmissions.unchecked.push((frames, confirmation));
             }
             Output::Radio(RadioCommand::Purge) => {
                 state.discard_transmissions(now);
-                _ = state.queues.radio.send(RadioCommand::Purge);
+                state.send_radio_command(RadioCommand::Purge);
             }
-            Output::Radio(command) => _ = state.queues.radio.send(command),
+            Output::Radio(command) => state.send_radio_command(command),
             Output::RunJob(job) if job.is_urgent() => _ = state.queues.urgent_jobs.send(job),
             Output::RunJob(job) => _ = state.queues.offer_jobs.send(job),
             Output::Request { serial, event } => {

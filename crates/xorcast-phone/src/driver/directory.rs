@@ -34,10 +34,10 @@ impl Driver {
         Ok(())
     }
 
-    /// A sharer finds a deletion without waiting for the poll, which repeats and reports a failed restoration.
+    /// A sharer that renews its lease finds a deletion without waiting for the poll, which repeats and reports a failed restoration.
     pub(super) async fn run_consent_monitor(self: Arc<Self>) {
         loop {
-            self.consent_used.notified().await;
+            self.lease_renewed.notified().await;
             let driver = self.clone();
             _ = run_blocking(move || driver.restore_directory()).await;
         }

@@ -58,10 +58,9 @@ pub(crate) struct Driver {
     saves: Mutex<SaveQueue>,
     wait_limit: Arc<WaitLimit>,
     queued_orders: mpsc::Sender<QueuedOrder>,
-    /// Notified when the upload count must be written.
-    upload_count_changed: Notify,
-    /// Notified when the phone renews a lease or transmits.
-    consent_used: Notify,
+    /// Notified when frames wait for their check, or the upload count must be written again.
+    transmission_check_due: Notify,
+    lease_renewed: Notify,
     /// The cell whose planner serves the phone.
     cell: watch::Sender<CellId>,
     /// Notified when the device has another network, so that every connection must be opened again.
@@ -114,7 +113,7 @@ impl Driver {
             secret: generate_random_bytes(),
         };
         let machine = xorcast_phone_core::Phone::new(config, storage.clone());
-        let ((radio, radio_queue), (origins, origin_queue)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let (radio, (origins, origin_queue)) = (None, mpsc::unbounded_channel());
         let [(urgent_jobs, urgent_queue), (offer_jobs, offer_queue)] = [(); 2].map(|()| mpsc::unbounded_channel());
         let (cache_operations, cache_queue) = mpsc::unbounded_channel();
         let (queued_orders, order_queue) = mpsc::channel(MAX_QUEUED_ORDERS);
@@ -138,8 +137,8 @@ impl Driver {
             saves: Mutex::default(),
             queued_orders,
             wait_limit: WaitLimit::new(tokio::runtime::Handle::current()),
-            upload_count_changed: Notify::new(),
-            consent_used: Notify::new(),
+            transmission_check_due: Notify::new(),
+            lease_renewed: Notify::new(),
             network_changes: watch::Sender::default(),
             connection_retries: watch::Sender::default(),
             restored_radios: watch::Sender::default(),
@@ -169,10 +168,11 @@ impl Driver {
         tasks.spawn(driver.clone().run_route_monitor(cluster.coordinators[0].phone_address.clone()));
         tasks.spawn(driver.clone().run_fetches(FetchClient::new(cluster, token.clone())?, origin_queue));
         if let Some(radio) = driver.open_radio(&options, phone).map_err(StartError::Radio)? {
-            tasks.spawn(driver.clone().run_radio(radio, options.clone(), phone, credentials, radio_queue));
+            driver.attach_radio(&radio);
+            tasks.spawn(driver.clone().run_radio(radio, options.clone(), phone, credentials));
         }
         tasks.spawn(CacheWriter::new(driver.clone(), options.clone()).run(cache_queue));
-        tasks.spawn(driver.clone().run_upload_count_writer());
+        tasks.spawn(driver.clone().run_transmission_checks());
         tasks.spawn(driver.clone().run_queued_orders(order_queue));
         tasks.spawn(driver.clone().run_scrubber());
         tasks.spawn(driver.clone().run_directory_monitor());

@@ -3,9 +3,9 @@
 use std::io;
 use std::sync::Arc;
 
-use tokio::sync::mpsc;
 use xorcast_proto::PhoneId;
-use xorcast_radio::{EventBatch, MulticastConfig, Radio, RadioCommand, RadioEvent};
+use xorcast_proto::timing::LEASE_DURATION;
+use xorcast_radio::{EventBatch, MulticastConfig, Radio, RadioEvent};
 
 use super::Driver;
 use super::configuration::Credentials;
@@ -46,13 +46,25 @@ impl Driver {
         })
     }
 
+    pub(super) fn attach_radio(&self, radio: &Radio) {
+        self.delivery.lock().queues.radio = Some(radio.get_sender().clone());
+    }
+
+    /// Waits until the operating system holds no frame of the phone, for at most [`LEASE_DURATION`]. Needs no runtime.
+    pub fn wait_until_radio_drained(&self) -> impl Future<Output = ()> + use<> {
+        let radio = self.delivery.lock().queues.radio.clone();
+        let task = self
+            .runtime
+            .spawn(async move { tokio::time::timeout(LEASE_DURATION, radio?.wait_until_drained()).await.ok() });
+        async { _ = task.await }
+    }
+
     pub(super) async fn run_radio(
         self: Arc<Self>,
         mut radio: Radio,
         options: PhoneOptions,
         phone: PhoneId,
         mut current: Arc<Credentials>,
-        mut commands: mpsc::UnboundedReceiver<RadioCommand>,
     ) {
         let (mut updates, mut network_changes) = (self.credentials.subscribe(), self.network_changes.subscribe());
         updates.mark_changed();
@@ -69,17 +81,9 @@ impl Driver {
                 Ok(()) = network_changes.changed(), if matches!(options.radio, RadioBackEnd::Bus) => {
                     self.reopen_radio(&mut radio, &options, phone);
                 }
-                Some(command) = commands.recv() => radio.send_command(command),
                 events = radio.receive_events() => {
                     let terms = self.list_blocking_terms(&events);
-                    let mut reads = std::pin::pin!(self.read_pieces_ahead(&terms, || true));
-                    loop {
-                        tokio::select! {
-                            biased;
-                            () = &mut reads => break,
-                            Some(command) = commands.recv() => radio.send_command(command),
-                        }
-                    }
+                    self.read_pieces_ahead(&terms, || true).await;
                     self.handle_radio_events(&events);
                 }
             }
@@ -90,6 +94,7 @@ impl Driver {
         match self.open_radio(options, phone) {
             Ok(new_radio) => {
                 *radio = new_radio.expect("the back end has opened a radio before");
+                self.attach_radio(radio);
                 self.handle_radio_events(&EventBatch::from_event(RadioEvent::Cell(None)));
             }
             Err(error) => tracing::warn!(%error, "cannot open the radio with the new configuration"),
@@ -120,7 +125,7 @@ mod tests {
         AssignmentEntry, CellId, ContentId, CoordinatorMessage, FrameHeader, Layout, Order, ReplicaIndex, RoundTag,
         SubsetFamily, Term, Transmission, VenueParameters,
     };
-    use xorcast_radio::{BusServer, BusServerOptions, FrameBatchBuilder};
+    use xorcast_radio::{BusServer, BusServerOptions, FrameBatchBuilder, RadioCommand};
 
     use super::*;
     use crate::{Phone, SharingLimits};
@@ -384,17 +389,20 @@ mod tests {
     /// journal/bugs/frames-after-directory-deletion.md
     #[tokio::test]
     async fn transmission_after_a_deletion_of_the_data_directory_withdraws_the_consent() {
-        let (directory, phone, _receiver) = start_sharer_with_budget().await;
+        let (directory, phone, mut receiver) = start_sharer_with_budget().await;
         std::fs::remove_file(directory.path().join("settings")).unwrap();
         transmit_stripe(&phone, 1);
         let (mut status, timeout) = (phone.watch_status(), crate::driver::directory::POLL_INTERVAL / 2);
         let withdrawal = tokio::time::timeout(timeout, status.wait_for(|status| !status.has_consent)).await;
         assert!(withdrawal.is_ok(), "the phone shares until the next poll");
+        drop(withdrawal);
+        phone.set_consent(true).await.unwrap();
+        transmit_stripe(&phone, 2);
+        assert_eq!(receive_stripe(&mut receiver).await, 2, "a frame has left after the deletion");
     }
 
     /// journal/bugs/first-order-after-directory-deletion.md
     #[tokio::test]
-    #[should_panic(expected = "known bug: a frame has left after the deletion")]
     async fn first_order_after_a_deletion_of_the_data_directory_sends_no_frame() {
         let (directory, phone, mut receiver) = start_sharer_with_budget().await;
         phone.set_sharing_limits(SharingLimits::default()).await.unwrap();
@@ -411,7 +419,7 @@ mod tests {
         transmit_stripe(&phone, 1);
         let reception = tokio::time::timeout(TIMEOUT / 2, receive_stripe(&mut receiver)).await;
         drop(end_sender);
-        assert!(reception.is_err(), "known bug: a frame has left after the deletion");
+        assert!(reception.is_err(), "a frame has left after the deletion");
     }
 
     #[test]

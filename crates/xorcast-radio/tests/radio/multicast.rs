@@ -235,6 +235,35 @@ async fn kernel_holds_one_frame_of_a_sender_with_a_small_share_of_the_medium() {
     assert!(field.trim_end_matches('b').parse::<usize>().unwrap() < 2 * FRAME_BYTES, "{statistics}");
 }
 
+/// journal/bugs/kernel-frame-after-opt-out.md
+#[tokio::test]
+async fn kernel_holds_no_frame_of_a_drained_radio() {
+    if run_in_namespaces() {
+        return;
+    }
+    let switch = create_switch();
+    let sender = create_host(&switch, 1).await;
+    let run_tc = |arguments: &str| run_ip(&format!("netns exec {} tc {arguments}", sender.namespace.0));
+    // One frame takes 0.6 s.
+    run_tc("qdisc add dev wlan1 root tbf rate 20kbit burst 2000 limit 2000000");
+    let has_queued_frame = || {
+        let statistics = run_tc("-statistics -raw qdisc show dev wlan1");
+        let field = statistics.split_whitespace().skip_while(|&field| field != "backlog").nth(1).unwrap();
+        field.trim_end_matches('b').parse::<usize>().unwrap() >= FRAME_BYTES
+    };
+    let radio = sender.endpoint.radio.get_sender();
+    let fill_queue = async {
+        while !has_queued_frame() {
+            radio.send_command(build_transmit(&[5], 12, None));
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(TEST_TIMEOUT, fill_queue).await.unwrap();
+    radio.send_command(RadioCommand::Purge);
+    tokio::time::timeout(TEST_TIMEOUT, radio.wait_until_drained()).await.unwrap();
+    assert!(!has_queued_frame());
+}
+
 #[tokio::test]
 async fn frames_expire_while_the_sender_is_suspended() {
     if run_in_namespaces() {
