@@ -67,6 +67,12 @@ pub struct Status {
     /// The replica reaches a majority, but has waited for seconds for a commit.
     #[serde(default)]
     pub is_commit_stalled: bool,
+    /// The time since this replica last ordered a phone to transmit, or since its start.
+    #[serde(default)]
+    pub last_order_age_s: f64,
+    /// The age of the oldest open request of the replicated state.
+    #[serde(default)]
+    pub oldest_request_age_s: Option<f64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -125,6 +125,9 @@ impl CellDriver<'_> {
             controller.record_round_delay(input_lag);
         }
         drop(state);
+        if outputs.iter().any(is_order) {
+            *context.metrics.last_order_at.lock() = std::time::Instant::now();
+        }
         if let Some(order_log) = &context.order_log {
             let describe_error = |error| io::Error::other(format!("cannot write the order log: {error}"));
             order_log.append_orders(now, outputs).map_err(describe_error)?;
@@ -132,6 +135,10 @@ impl CellDriver<'_> {
         outputs.drain(..).for_each(|output| context.deliver_output(output));
         Ok(is_permitted)
     }
+}
+
+fn is_order(output: &Output) -> bool {
+    matches!(output, Output::Phone { message, .. } if message.get_order().is_some())
 }
 
 /// With `is_dropped`, removes the orders to phones without a datagram path. Returns whether most orders' phones have one.
@@ -163,9 +170,7 @@ impl RoundTimer {
 
     /// If `outputs` has orders, records the round that has just ended and returns the time since it was due.
     fn record_round(self, metrics: &Metrics, outputs: &[Output]) -> Option<Duration> {
-        let is_order =
-            |output: &&Output| matches!(output, Output::Phone { message, .. } if message.get_order().is_some());
-        let (order_count, ended_at) = (outputs.iter().filter(is_order).count(), get_timestamp());
+        let (order_count, ended_at) = (outputs.iter().filter(|output| is_order(output)).count(), get_timestamp());
         (order_count > 0).then(|| {
             metrics.order_count.inc_by(order_count as u64);
             metrics.round_cpu_seconds.observe((get_thread_cpu_time() - self.initial_cpu_time).as_secs_f64());

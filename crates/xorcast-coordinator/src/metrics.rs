@@ -1,6 +1,7 @@
 //! Measurements that the drivers record as they run. `api::exposition` adds those of the state machines.
 
 use std::collections::BTreeMap;
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
@@ -52,6 +53,8 @@ pub struct Metrics {
     pub received_traffic: Traffic,
     pub sent_traffic: Traffic,
     pub order_count: Counter,
+    /// Initially the time of the start, before which an earlier process can have sent orders.
+    pub last_order_at: Mutex<Instant>,
     pub failed_handshake_count: Counter,
 }
 
@@ -67,6 +70,7 @@ impl Default for Metrics {
             received_traffic: Traffic::default(),
             sent_traffic: Traffic::default(),
             order_count: Counter::default(),
+            last_order_at: Instant::now().into(),
             failed_handshake_count: Counter::default(),
         }
     }

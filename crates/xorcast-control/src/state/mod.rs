@@ -340,7 +340,7 @@ impl VenueState {
             .is_some_and(|(id, _)| id.phone == phone)
     }
 
-    pub(crate) fn get_earliest_deadline(&self) -> Option<Timestamp> {
+    pub fn get_earliest_deadline(&self) -> Option<Timestamp> {
         self.open_requests.values().map(|request| request.deadline).min()
     }
 }

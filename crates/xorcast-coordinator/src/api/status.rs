@@ -72,6 +72,9 @@ pub fn build_status(context: &Context) -> Status {
         origin_versions: list_origin_versions(context),
         is_clock_wrong: context.clock_state.borrow().is_wrong(),
         is_commit_stalled: context.is_commit_stalled.load(Ordering::Relaxed),
+        last_order_age_s: context.metrics.last_order_at.lock().elapsed().as_secs_f64(),
+        oldest_request_age_s: (state.get_earliest_deadline())
+            .map(|deadline| get_timestamp().seconds_since(deadline - context.config.venue.get_deadline())),
     }
 }
 

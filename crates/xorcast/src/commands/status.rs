@@ -22,7 +22,7 @@ pub struct Arguments {
 
 #[derive(Serialize)]
 #[serde(untagged)]
-enum ReplicaReport {
+pub enum ReplicaReport {
     Status(Box<Status>),
     Failure { replica: ReplicaIndex, is_ready: bool, error: String },
 }
@@ -66,7 +66,7 @@ async fn fetch_settled_reports(client: ApiClient, replica_count: usize) -> Resul
     }
 }
 
-async fn fetch_reports(client: ApiClient, replica_count: usize) -> Result<Vec<ReplicaReport>, ApiError> {
+pub async fn fetch_reports(client: ApiClient, replica_count: usize) -> Result<Vec<ReplicaReport>, ApiError> {
     let fetch_status = |replica| {
         let client = client.clone();
         async move { (replica, client.get_replica_status_within(replica, STATUS_TIMEOUT).await) }
@@ -86,7 +86,7 @@ async fn fetch_reports(client: ApiClient, replica_count: usize) -> Result<Vec<Re
     results.into_iter().map(create_report).collect()
 }
 
-fn get_serving_status(report: &ReplicaReport) -> Option<&Status> {
+pub fn get_serving_status(report: &ReplicaReport) -> Option<&Status> {
     get_status(report).filter(|status| status.is_serving())
 }
 
@@ -96,7 +96,7 @@ fn list_network_problems(reports: &[ReplicaReport]) -> Vec<Problem> {
     unreachable.map(Problem::for_unreachable_replica).chain(xorcast_api::list_link_problems(&statuses)).collect()
 }
 
-fn get_status(report: &ReplicaReport) -> Option<&Status> {
+pub fn get_status(report: &ReplicaReport) -> Option<&Status> {
     if let ReplicaReport::Status(status) = report { Some(status) } else { None }
 }
 

@@ -9,6 +9,7 @@ mod histories;
 mod lost_operations;
 #[cfg(target_os = "linux")]
 mod moves;
+mod peering;
 mod renewal;
 mod repeated_commands;
 #[cfg(target_os = "linux")]
