@@ -8,8 +8,8 @@ use xorcast_coding::Listing;
 use xorcast_net::{Acceptor, ClusterSetup, MessageReader, Scope, Topology};
 use xorcast_phone::{CellId, Phone, PhoneOptions};
 use xorcast_proto::{
-    CatalogMessage, ContentId, CoordinatorMessage, Epoch, Grant, GrantSerial, ListingSummary, OriginResponse, PhoneId,
-    PhoneMessage, Priority, ReplicaIndex, VenueParameters,
+    CatalogMessage, CatalogRequest, ContentId, CoordinatorMessage, Epoch, Grant, GrantSerial, ListingSummary,
+    OriginResponse, PhoneId, PhoneMessage, Priority, ReplicaIndex, VenueParameters,
 };
 use xorcast_radio::{BusServer, BusServerOptions};
 
@@ -158,19 +158,34 @@ async fn first_response_of_an_origin_ends_the_backoff() {
 
 /// journal/bugs/idle-phone-without-radio-misses-catalog.md
 #[tokio::test]
-#[should_panic(expected = "known bug: the idle phone has sent no status")]
-async fn idle_phone_without_a_radio_link_tests_its_connection_before_the_match() {
+async fn listing_of_an_idle_phone_is_synchronized_only_after_a_recent_answer() {
     let directory = tempfile::tempdir().unwrap();
-    let (_phone, setup, [listener, _]) = start_phone(directory.path()).await;
+    let (phone, setup, [listener, _]) = start_phone(directory.path()).await;
     let acceptor = Acceptor::new(&setup.config, &setup.coordinator.tls).unwrap();
     let (_, mut reader, mut writer) = acceptor.accept(listener.accept().await.unwrap().0, 1 << 20, Ok).await.unwrap();
     let summary = ListingSummary { digest: Listing::default().compute_digest(), ..Default::default() };
     writer.send(&CoordinatorMessage::Catalog(Box::new(CatalogMessage::Summary(summary)))).await.unwrap();
-    let mut receive_status = async || while !matches!(reader.receive().await.unwrap(), PhoneMessage::Status(_)) {};
-    // The first status follows the handshake, and one probe can precede the summary.
-    for _ in 0..3 {
-        let result = timeout(Duration::from_secs(12), receive_status()).await;
-        result.expect("known bug: the idle phone has sent no status");
+    let (catalog, url) = (phone.get_catalog(), format!("{}/catalog", phone.get_gateway_url()));
+    for _ in 0..2 {
+        let answer_queries = async {
+            loop {
+                if let PhoneMessage::Catalog(CatalogRequest::CommittedSummary { query_id }) =
+                    reader.receive().await.unwrap()
+                {
+                    let answer = CatalogMessage::CommittedSummary { query_id, summary };
+                    writer.send(&CoordinatorMessage::Catalog(Box::new(answer))).await.unwrap();
+                }
+            }
+        };
+        tokio::select! {
+            is_synchronized = catalog.wait_until_synchronized(TIMEOUT) => assert!(is_synchronized),
+            () = answer_queries => {}
+        }
+        // The connection is dead for this time, without a packet that shows it.
+        tokio::time::sleep(Duration::from_millis(4100)).await;
+        let response = xorcast_net::build_loopback_client().get(&url).send().await.unwrap();
+        assert!(response.text().await.unwrap().contains(r#""is_synchronized":false"#));
+        assert!(!catalog.wait_until_synchronized(Duration::ZERO).await);
     }
 }
 
