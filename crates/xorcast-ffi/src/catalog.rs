@@ -80,7 +80,7 @@ impl Catalog {
         self.0.find_clip(clip_id).map(CatalogClip::from)
     }
 
-    /// Returns whether the listing has been compared with a replica's since the phone's start, after waiting up to
+    /// Returns whether the listing has every change that was committed over 4 s before the call, after waiting up to
     /// `timeout` for that.
     pub async fn wait_until_synchronized(&self, timeout: Duration) -> bool {
         let catalog = self.0.clone();

@@ -7,11 +7,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{Notify, oneshot, watch};
 use xorcast_coding::hash_bytes;
-use xorcast_net::Rejection;
+use xorcast_net::{Rejection, get_timestamp};
 use xorcast_proto::timing::DECISION_TIMEOUT;
-use xorcast_proto::{CatalogRequest, ListingRevision, RefusalReason};
+use xorcast_proto::{CatalogRequest, ListingRevision, RefusalReason, Timestamp};
 
 use super::{Catalog, State};
 use crate::RequestError;
@@ -28,6 +28,9 @@ pub(super) struct Currency {
     pub revision_queries: Queries<ListingRevision>,
     pub clip_id_queries: Queries<bool>,
     rejection: watch::Sender<Option<Rejection>>,
+    /// The listing has every change that was committed before this time.
+    synchronized_at: watch::Sender<Option<Timestamp>>,
+    synchronization_requested: Notify,
 }
 
 /// The open queries whose answer is a `T`, by their IDs.
@@ -61,6 +64,26 @@ impl Catalog {
         let revision = self.wait_for_answer(self.query_committed_revision()).await?;
         let is_current = |state: &State| state.summary.is_some_and(|own| own.revision >= revision);
         Ok(tokio::time::timeout(TRANSFER_TIMEOUT, self.0.state.subscribe().wait_for(is_current)).await.is_ok())
+    }
+
+    /// Waits until the listing has every change that was committed before `min_time`.
+    pub(super) async fn wait_for_synchronization(&self, min_time: Timestamp) {
+        let mut synchronized_at = self.0.currency.synchronized_at.subscribe();
+        while *synchronized_at.borrow_and_update() < Some(min_time) {
+            self.0.currency.synchronization_requested.notify_waiters();
+            _ = tokio::time::timeout(QUERY_INTERVAL, synchronized_at.changed()).await;
+        }
+    }
+
+    /// Serves [`Self::wait_for_synchronization`], so that its callers share one query, which outlasts their timeouts.
+    pub(super) async fn run_synchronizations(&self) {
+        loop {
+            self.0.currency.synchronization_requested.notified().await;
+            let started_at = get_timestamp();
+            if let Ok(true) = self.synchronize_listing().await {
+                self.0.currency.synchronized_at.send_replace(Some(started_at));
+            }
+        }
     }
 
     /// Returns whether a stored or a taken-down clip has `clip_id`. The listing has only the stored ones.

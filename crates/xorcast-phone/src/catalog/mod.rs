@@ -18,6 +18,7 @@ use std::time::Duration;
 use futures_util::stream::{self, Stream};
 use tokio::sync::{Notify, watch};
 use xorcast_coding::Listing;
+use xorcast_net::get_timestamp;
 use xorcast_proto::{ListedClip, ListedFile, ListingRevision, ListingSummary, PieceMap, Rendition};
 
 use self::currency::Currency;
@@ -31,6 +32,9 @@ use crate::request::Registry;
 use crate::storage::DiskStorage;
 use crate::urls::{VersionKey, format_catalog_url, format_poster_url};
 use crate::{ClipVersion, PhoneOptions};
+
+/// A replica announces a change to all of its phones within this time too.
+const MAX_LISTING_AGE: Duration = Duration::from_secs(4);
 
 /// Cheap to clone. It keeps its last listing after the phone has stopped.
 #[derive(Clone)]
@@ -92,12 +96,17 @@ impl Catalog {
         self.find_listed_clip(clip_id).map(|clip| self.describe_clip(clip))
     }
 
-    /// Returns whether the listing has been compared with a replica's since the phone's start, after waiting up to
-    /// `timeout` for that.
+    /// Returns whether the listing has every change that was committed over 4 s before the call, after waiting up to
+    /// `timeout` for that. An idle phone cannot know whether it has missed one, so it first asks a coordinator majority.
     pub async fn wait_until_synchronized(&self, timeout: Duration) -> bool {
+        let min_time = get_timestamp() - MAX_LISTING_AGE;
         let mut state = self.0.state.subscribe();
-        _ = tokio::time::timeout(timeout, state.wait_for(|state| state.summary.is_some() || state.is_stopped)).await;
-        state.borrow().summary.is_some()
+        let wait_for_stop = async { drop(state.wait_for(|state| state.is_stopped).await) };
+        tokio::select! {
+            biased;
+            () = self.wait_for_synchronization(min_time) => true,
+            _ = tokio::time::timeout(timeout, wait_for_stop) => false,
+        }
     }
 
     /// Returns the changes from now on. To miss none, call it before [`Self::list_clips`].
@@ -154,6 +163,10 @@ impl Catalog {
 
     pub(crate) fn set_fill_allowed(&self, is_allowed: bool) {
         self.0.state.send_if_modified(|state| std::mem::replace(&mut state.is_fill_allowed, is_allowed) != is_allowed);
+    }
+
+    pub(crate) fn is_connected(&self) -> bool {
+        self.0.replicas.borrow().count_links() > 0
     }
 
     pub(crate) fn is_empty(&self) -> bool {

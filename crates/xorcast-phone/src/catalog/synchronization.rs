@@ -30,6 +30,7 @@ impl Catalog {
             let catalog = &guard.0;
             tokio::join!(
                 catalog.follow_replicas(),
+                catalog.run_synchronizations(),
                 catalog.save_changes(stored_digest, reserve_bytes),
                 catalog.follow_phase(set_live),
                 catalog.enforce_poster_limits(),

@@ -11,12 +11,12 @@ use super::names::decode_clip_id;
 use super::response::{HttpError, Response, VALID_HEADERS, start_response};
 use crate::{Catalog, CatalogClip};
 
-/// A phone that has just started, and has no stored clip, waits this long for its first listing.
-const FIRST_LISTING_TIMEOUT: Duration = Duration::from_secs(1);
+/// A read waits this long for a current listing, unless the phone is offline and has stored clips.
+const SYNCHRONIZATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Serialize)]
 struct CatalogBody {
-    /// `false` while the listing is the stored one of an earlier run.
+    /// See [`Catalog::wait_until_synchronized`].
     is_synchronized: bool,
     clips: Vec<CatalogClip>,
 }
@@ -31,7 +31,7 @@ pub(super) async fn route_request(catalog: Catalog, path: &str) -> Option<Result
 }
 
 async fn build_listing_response(catalog: Catalog) -> Response {
-    let timeout = if catalog.is_empty() { FIRST_LISTING_TIMEOUT } else { Duration::ZERO };
+    let timeout = if catalog.is_connected() || catalog.is_empty() { SYNCHRONIZATION_TIMEOUT } else { Duration::ZERO };
     let is_synchronized = catalog.wait_until_synchronized(timeout).await;
     let body = encode_json(&CatalogBody { is_synchronized, clips: catalog.list_clips() });
     start_response(StatusCode::OK, "application/json").body(build_full_body(body)).expect(VALID_HEADERS)
