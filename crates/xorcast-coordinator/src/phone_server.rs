@@ -168,6 +168,9 @@ async fn forward_messages(
             if let PhoneMessage::Catalog(request) = message {
                 catalog.answer_request(context, request, sender);
                 continue;
+            } else if let PhoneMessage::Echo { id } = message {
+                sender.send(&CoordinatorMessage::EchoReply { id });
+                continue;
             } else if let PhoneMessage::ReachedOrigins(is_reached) = message {
                 _ = reached_origins.send(is_reached);
                 continue;

@@ -108,6 +108,11 @@ impl Phone {
         self.call_phone(|phone| phone.get_uploaded_bytes())
     }
 
+    /// Call it with `true` when the system announces a suspension of the app, and with `false` when the app runs again.
+    pub fn set_suspended(&self, is_suspended: bool) -> Result<(), PhoneError> {
+        self.call_phone(|phone| phone.set_suspended(is_suspended))
+    }
+
     /// Until the first call, the battery does not restrict sharing.
     pub fn set_battery(&self, battery: Battery) -> Result<(), PhoneError> {
         self.call_phone(|phone| phone.set_battery(battery))

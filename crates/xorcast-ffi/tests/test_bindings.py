@@ -168,6 +168,9 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         for percent, is_charging, is_sharing in [(19, False, False), (19, True, True), (20, False, True)]:
             phone.set_battery(xorcast.Battery(percent=percent, is_charging=is_charging))
             self.assertEqual(phone.get_status().is_sharing, is_sharing)
+        for is_suspended in [True, False]:
+            phone.set_suspended(is_suspended)
+            self.assertEqual(phone.get_status().is_sharing, not is_suspended)
 
     async def test_errors_are_typed(self) -> None:
         options = self.build_options()

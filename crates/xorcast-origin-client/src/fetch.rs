@@ -95,6 +95,13 @@ impl FetchClient {
         self.tasks.abort_all();
     }
 
+    /// An open connection to the origin ends with [`FetchEvent::Disconnected`].
+    pub fn close_connection(&self, origin_index: usize) {
+        if let Some((_, Some(connection))) = self.origins.get(origin_index) {
+            connection.task.abort();
+        }
+    }
+
     /// Waits for the next event. Cancel safe.
     pub async fn receive_event(&mut self) -> FetchEvent {
         let ended_task = tokio::select! {

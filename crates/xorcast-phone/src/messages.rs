@@ -33,6 +33,8 @@ pub enum Command {
     UpdateCredentials { cluster_config: String, token: Token },
     /// Answered by `ConsentChanged`.
     SetConsent { is_sharing: bool },
+    /// See [`crate::Phone::set_suspended`].
+    SetSuspended { is_suspended: bool },
     /// Allows or forbids storing pieces, and changes `--fill-fraction`. It lasts until the phone restarts.
     SetFill { is_allowed: bool, fill_fraction: f64 },
     /// Fault injection: the phone transmits wrong payloads until it restarts. Requires `--enable-fault-injection`.

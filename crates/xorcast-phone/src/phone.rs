@@ -132,6 +132,14 @@ impl Phone {
         self.driver.update_delivery(|delivery, _, _| delivery.get_uploaded_bytes())
     }
 
+    /// Call it with `true` when the system announces a suspension of the app, and with `false` when the app runs again.
+    ///
+    /// A suspended phone does not share, and its planner stops counting on it at once instead of after 5 s. A resumed
+    /// one tests its connections. Without the call, the phone detects a suspension of over 3 s by itself.
+    pub fn set_suspended(&self, is_suspended: bool) {
+        self.driver.set_suspended(is_suspended);
+    }
+
     /// Until the first call, the battery does not restrict sharing.
     pub fn set_battery(&self, battery: Battery) {
         self.driver.update_delivery(|delivery, now, outputs| delivery.set_battery(now, battery, outputs));

@@ -14,7 +14,7 @@ pub struct Status {
     /// `None` without a radio link.
     pub radio_cell: Option<CellId>,
     pub has_consent: bool,
-    /// The phone has consent and a radio link, and is within its [`crate::SharingLimits`].
+    /// The phone has consent and a radio link, is not suspended, and is within its [`crate::SharingLimits`].
     pub is_sharing: bool,
     pub fill: FillProgress,
     pub fill_error: Option<FillError>,

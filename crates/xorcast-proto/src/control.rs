@@ -208,6 +208,12 @@ pub enum PhoneMessage {
         #[n(0)]
         cell: CellId,
     },
+    /// To every replica after a suspension of the phone, to test the connection.
+    #[n(30)]
+    Echo {
+        #[n(0)]
+        id: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode, IntoStaticStr)]
@@ -358,6 +364,12 @@ pub enum CoordinatorMessage {
     /// Sent on connecting and on each change, while requests defer the next allocation.
     #[n(27)]
     ContentsRetired(#[n(0)] Box<RetirementNotice>),
+    /// Answers `Echo` at once.
+    #[n(35)]
+    EchoReply {
+        #[n(0)]
+        id: u64,
+    },
 }
 
 impl PhoneMessage {

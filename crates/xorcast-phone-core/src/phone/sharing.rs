@@ -30,12 +30,13 @@ pub(super) struct Sharing {
     battery: Option<Battery>,
     uploaded_bytes: u64,
     is_storage_stalled: bool,
+    is_suspended: bool,
     is_sharing: bool,
     unconfirmed_orders: Vec<UnconfirmedOrder>,
 }
 
 impl Phone {
-    /// Returns whether the phone has a radio link and responsive storage, and its [`SharingPolicy`] lets it transmit.
+    /// Returns whether the phone is not suspended, has a radio link and responsive storage, and its [`SharingPolicy`] lets it transmit.
     pub fn is_sharing(&self) -> bool {
         self.sharing.is_sharing
     }
@@ -74,6 +75,13 @@ impl Phone {
         self.update_sharing(now, outputs);
     }
 
+    /// A phone whose app is about to be suspended ends its lease, so that its planner sends it no order or poll.
+    /// Its requests continue for as long as it runs.
+    pub fn set_suspended(&mut self, now: Timestamp, is_suspended: bool, outputs: &mut Vec<Output>) {
+        self.sharing.is_suspended = is_suspended;
+        self.update_sharing(now, outputs);
+    }
+
     /// A phone with stalled storage does not share. The driver discards the frames that wait for the storage.
     pub fn set_storage_stalled(&mut self, now: Timestamp, is_stalled: bool, outputs: &mut Vec<Output>) {
         self.sharing.is_storage_stalled = is_stalled;
@@ -100,6 +108,7 @@ impl Phone {
         let Sharing { policy, battery, .. } = self.sharing;
         policy.has_consent
             && !self.sharing.is_storage_stalled
+            && !self.sharing.is_suspended
             && self.radio_cell.is_some()
             && battery.is_none_or(|battery| battery.is_charging || battery.percent >= policy.min_battery_percent)
             && self.has_upload_budget(false)

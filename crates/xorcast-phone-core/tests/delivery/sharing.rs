@@ -241,6 +241,19 @@ fn orders_are_executed_after_the_clock_of_the_planner_has_stopped_or_been_set_ba
     assert!(is_order_executed(&mut fixture, &clip, NEXT_EPOCH, 1));
 }
 
+#[test]
+fn announced_suspension_ends_the_lease_and_declines_orders_until_the_resumption() {
+    let (mut fixture, clip) = create_sender();
+    for is_suspended in [true, false] {
+        fixture.log.messages.clear();
+        fixture.apply_input(|phone, now, outputs| phone.set_suspended(now, is_suspended, outputs));
+        let status = PhoneStatus { is_sharing: !is_suspended, ..fixture.phone.get_status() };
+        assert!((0..3).all(|replica| fixture.has_sent(replica, PhoneMessage::Status(status.clone()))));
+        assert_eq!(fixture.has_sent(0, PhoneMessage::EndLease), is_suspended);
+        assert_eq!(is_order_executed(&mut fixture, &clip, EPOCH, 1), !is_suspended);
+    }
+}
+
 /// `xorcast peering off` waits for this expiry (journal/bugs/short-suspension-outlasts-peering.md).
 #[test]
 fn order_that_has_waited_during_a_short_suspension_expires_with_its_lease() {

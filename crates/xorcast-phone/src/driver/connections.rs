@@ -1,6 +1,6 @@
 //! Connections to the coordinator replicas and to the origins.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +17,7 @@ use xorcast_proto::{CellId, ConfigUpdate, CoordinatorMessage, OriginRequest, Pho
 
 use super::configuration::Credentials;
 use super::replica_sender::ReplicaSender;
+use super::resumption::{ConnectionTester, REPLACEMENT_DELAY};
 
 /// Limit on a received message, and on the unsent bytes of one connection.
 const MAX_MESSAGE_BYTES: usize = 16 << 20;
@@ -113,10 +114,24 @@ impl super::Driver {
 
     async fn maintain_replica_connection(self: &Arc<Self>, replica: ReplicaIndex, address: &Address) {
         let (mut backoff, mut was_connected) = (Backoff::new(get_timestamp(), RECONNECT_DELAYS), false);
+        let (mut resumptions, mut replacement) = (self.resumptions.subscribe(), None);
+        let connect = || async {
+            let credentials = self.get_credentials();
+            (credentials.replica_connector.connect(address, MAX_MESSAGE_BYTES).await, credentials)
+        };
+        let connect_replacement = || async {
+            Some(connect().await).filter(|(result, _)| matches!(result, Ok(_) | Err(ConnectError::Rejected(_))))
+        };
         loop {
-            let (credentials, mut retries) = (self.get_credentials(), self.connection_retries.subscribe());
-            let mut is_unreachable = false;
-            match credentials.replica_connector.connect(address, MAX_MESSAGE_BYTES).await {
+            let (mut retries, mut is_unreachable) = (self.connection_retries.subscribe(), false);
+            let (result, credentials) = match replacement.take() {
+                Some(attempt) => attempt,
+                None => {
+                    resumptions.mark_unchanged();
+                    connect().await
+                }
+            };
+            match result {
                 Ok((reader, writer)) => {
                     backoff.record_connection(get_timestamp());
                     let sender = writer.spawn_sender(MAX_MESSAGE_BYTES);
@@ -137,14 +152,23 @@ impl super::Driver {
                     tasks.spawn(async move {
                         client.run(&address, |message| driver.pass_message_to_delivery(replica, message)).await
                     });
+                    let tester = ConnectionTester::default();
                     let error = tokio::select! {
-                        error = self.receive_replica_messages(replica, reader, &sender, &datagrams) => error,
+                        error = self.receive_replica_messages(replica, reader, &sender, &datagrams, &tester) => error,
                         () = sender.wait_until_closed() => ReceiveError::Closed,
+                        attempt = tester.wait_for_replacement(&mut resumptions, &sender, connect_replacement) => {
+                            replacement = Some(attempt);
+                            self.silent_failures.notify_one();
+                            std::io::Error::from(std::io::ErrorKind::TimedOut).into()
+                        }
                     };
                     tracing::debug!(%replica, %error, "lost the connection to a replica");
                     sender.close();
                     self.set_replica_sender(replica, None);
                     self.connection_retries.send_replace(());
+                    if tester.has_unanswered_echo() || replacement.is_some() {
+                        continue;
+                    }
                 }
                 Err(ConnectError::Rejected(rejection)) => self.handle_rejection(replica, &credentials.token, rejection),
                 Err(error) => {
@@ -152,10 +176,11 @@ impl super::Driver {
                     is_unreachable = true;
                 }
             }
-            // The delay after a connection always passes, or two devices with one token would never back off.
+            // Only a resumption ends the delay after a connection, or two devices with one token would never back off.
             tokio::select! {
                 () = tokio::time::sleep(backoff.draw_delay(get_timestamp())) => {}
                 _ = retries.changed(), if is_unreachable => {}
+                _ = resumptions.changed() => {}
             }
         }
     }
@@ -224,10 +249,22 @@ impl super::Driver {
         mut reader: MessageReader,
         sender: &MessageSender,
         datagrams: &DatagramClient,
+        tester: &ConnectionTester,
     ) -> ReceiveError {
         let mut probes = JoinSet::new();
         loop {
-            match reader.receive().await {
+            let message = match reader.take_buffered().transpose() {
+                Some(message) => message,
+                None => match reader.read_bytes().await {
+                    Ok(()) => {
+                        tester.record_bytes();
+                        continue;
+                    }
+                    Err(error) => Err(error),
+                },
+            };
+            match message {
+                Ok(CoordinatorMessage::EchoReply { id }) => tester.record_answer(id),
                 Ok(CoordinatorMessage::Catalog(message)) => self.catalog.handle_message(replica, *message),
                 Ok(CoordinatorMessage::DatagramKey(key)) => datagrams.set_key(&key),
                 Ok(CoordinatorMessage::ConfigChanged(update)) => self.apply_config_update(replica, *update),
@@ -284,7 +321,8 @@ impl super::Driver {
     ) {
         let (mut network_changes, mut updates) = (self.network_changes.subscribe(), self.credentials.subscribe());
         updates.mark_changed();
-        let mut connected_origins = BTreeSet::new();
+        // The time of each connected origin's latest response.
+        let mut response_times = BTreeMap::new();
         loop {
             tokio::select! {
                 biased;
@@ -293,17 +331,21 @@ impl super::Driver {
                     client.update_config(cluster, token.clone()).expect("the credentials have a connector, so they are valid");
                 }
                 Ok(()) = network_changes.changed() => client.close_connections(),
+                () = self.silent_failures.notified() => {
+                    let silent = response_times.iter().filter(|&(_, &time)| get_timestamp() - time >= REPLACEMENT_DELAY);
+                    silent.for_each(|(&origin_index, _)| client.close_connection(origin_index));
+                }
                 Some((origin_index, request)) = requests.recv() => client.send_request(origin_index, request),
                 event = client.receive_event() => self.update_delivery(|delivery, now, outputs| match event {
                     FetchEvent::Response { origin_index, response } => {
                         // The network can have returned, and only a planner can reschedule the overdue requests.
-                        if connected_origins.insert(origin_index) {
+                        if response_times.insert(origin_index, now).is_none() {
                             self.connection_retries.send_replace(());
                         }
                         delivery.handle_origin_response(now, origin_index, response, outputs);
                     }
                     FetchEvent::Disconnected { origin_index } => {
-                        connected_origins.remove(&origin_index);
+                        response_times.remove(&origin_index);
                         delivery.handle_origin_disconnected(now, origin_index, outputs);
                     }
                 }),

@@ -166,6 +166,7 @@ impl Driver {
 
     pub fn request_clip(self: &Arc<Self>, clip_id: &str, allows_low_rendition: bool) -> ClipRequest {
         self.gateway.probe_listener();
+        self.detect_suspension();
         let request = self.update_delivery_state(|state, now| {
             // The clock keeps serials increasing across restarts, even with a wiped disk.
             state.last_serial = now.0.max(state.last_serial + 1);

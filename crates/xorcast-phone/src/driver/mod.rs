@@ -3,7 +3,7 @@
 //! Each state machine is behind a mutex. The task that has an input locks it, passes the input and dispatches the
 //! outputs, none of which waits for a peer. The lock order is directory, saves, settings file, quota, placement, delivery, status, cache.
 //! Only the directory and the settings file are locked during a file access without a [`WaitLimit`], and only by blocking threads.
-//! An idle phone wakes only to poll its route and its data directory, and to probe a connection during a match or
+//! An idle phone wakes only to poll its clock, its route and its data directory, and to probe a connection during a match or
 //! while the app uses the catalog.
 
 mod configuration;
@@ -17,6 +17,7 @@ mod quota;
 mod radio;
 mod read_ahead;
 mod replica_sender;
+mod resumption;
 mod saves;
 mod timer;
 mod transmissions;
@@ -29,7 +30,7 @@ use tokio::task::JoinSet;
 use xorcast_net::{generate_random_bytes, get_thread_cpu_time};
 use xorcast_origin_client::FetchClient;
 use xorcast_phone_core::PhoneConfig;
-use xorcast_proto::{CellId, PhoneId, ReplicaIndex};
+use xorcast_proto::{CellId, PhoneId, ReplicaIndex, Timestamp};
 
 use self::configuration::{Credentials, load_latest_credentials};
 use self::delivery::{DeliveryState, OutputQueues};
@@ -67,6 +68,11 @@ pub(crate) struct Driver {
     network_changes: watch::Sender<()>,
     /// Notified when a replica that the phone could not reach is needed, or has probably returned.
     connection_retries: watch::Sender<()>,
+    /// Notified when the app runs again after a suspension.
+    resumptions: watch::Sender<()>,
+    /// Notified when a connection to a replica has died without a packet, as those to the origins then have.
+    silent_failures: Notify,
+    clock_polled_at: Mutex<Timestamp>,
     credentials: watch::Sender<Arc<Credentials>>,
     /// A revision of the phone that a restore has lost, and the restored cluster's radios. Each connection repeats them.
     restored_radios: watch::Sender<(u64, Vec<xorcast_net::RadioConfig>)>,
@@ -141,6 +147,9 @@ impl Driver {
             lease_renewed: Notify::new(),
             network_changes: watch::Sender::default(),
             connection_retries: watch::Sender::default(),
+            resumptions: watch::Sender::default(),
+            silent_failures: Notify::new(),
+            clock_polled_at: Mutex::new(xorcast_net::get_timestamp()),
             restored_radios: watch::Sender::default(),
             credentials: watch::Sender::new(credentials.clone()),
             app_token,
@@ -174,6 +183,7 @@ impl Driver {
         tasks.spawn(CacheWriter::new(driver.clone(), options.clone()).run(cache_queue));
         tasks.spawn(driver.clone().run_transmission_checks());
         tasks.spawn(driver.clone().run_queued_orders(order_queue));
+        tasks.spawn(driver.clone().run_suspension_detector());
         tasks.spawn(driver.clone().run_scrubber());
         tasks.spawn(driver.clone().run_directory_monitor());
         tasks.spawn(driver.clone().run_consent_monitor());
