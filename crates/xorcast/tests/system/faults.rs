@@ -61,6 +61,8 @@ fn run_workload(workload: Workload, replicas_per_phone: Option<usize>) -> Result
     let workload = workload.apply_scale(SCALE).unwrap();
     let defaults = RunOptions { replicas_per_phone, ..RunOptions::new(XORCAST) };
     let options = RunOptions { output_directory: Some(directory.clone()), trace_frames: true, ..defaults };
+    // Like `xorcast run`, for this thread and the runtime that it creates.
+    xorcast_harness::raise_priority();
     let execute = async {
         let _permit = acquire_cluster_permit().await;
         Run::start(workload.clone(), options).await?.replay_workload().await
