@@ -24,6 +24,7 @@ struct Records {
     deleted_file: Option<&'static str>,
     orders: Vec<OrderRecord>,
     replays: Vec<ReplayRecord>,
+    radio_commands: Vec<RadioCommandRecord>,
     stalls: Vec<StallRecord>,
     acks: Vec<PlacementAckRecord>,
     states: Vec<PlacementStateRecord>,
@@ -80,6 +81,7 @@ fn build_valid_records() -> Records {
         deleted_file: None,
         orders: vec![OrderRecord { time_s: 10.2, cell, phone_id, transmission_count: 1 }],
         replays: Vec::new(),
+        radio_commands: Vec::new(),
         stalls: Vec::new(),
         acks: vec![PlacementAckRecord { phone_id, sequence: 2, piece_count: 7 }],
         states: vec![PlacementStateRecord { phone_id, sequence: 2, piece_count: 7 }],
@@ -112,6 +114,7 @@ fn check_records(records: &Records) -> Report {
     }
     write_records(path, &labels, &records.orders).unwrap();
     write_records(path, &labels, &records.replays).unwrap();
+    write_records(path, &labels, &records.radio_commands).unwrap();
     write_records(path, &labels, &records.stalls).unwrap();
     write_records(path, &labels, &records.acks).unwrap();
     write_records(path, &labels, &records.states).unwrap();
@@ -334,18 +337,62 @@ fn count_attributed_violations(records: &Records) -> Vec<(u64, u64)> {
     violations.map(|violation| (violation.count, violation.late_replay_count)).collect()
 }
 
-fn build_replay(event_index: usize, phone_id: u64, replayed_at_s: f64, confirmed_at_s: Option<f64>) -> ReplayRecord {
-    ReplayRecord { event_index, phone_id: PhoneId(phone_id), host: "a".to_owned(), replayed_at_s, confirmed_at_s }
+fn build_replay(event_index: usize, phone_id: u64, replayed_at_s: f64, applied_at_s: Option<f64>) -> ReplayRecord {
+    // The confirmation follows a sync of the disk, and shows nothing about the library.
+    let confirmed_at_s = applied_at_s.map(|time_s| time_s + 1.0);
+    ReplayRecord {
+        event_index,
+        phone_id: PhoneId(phone_id),
+        host: "a".to_owned(),
+        replayed_at_s,
+        confirmed_at_s,
+        applied_at_s,
+    }
 }
 
 #[test]
-fn late_confirmation_of_an_opt_out_is_attributed_but_not_excused() {
-    for (confirmed_at_s, expected_count) in [(Some(10.9), 1), (Some(10.6), 0), (None, 0)] {
+fn late_arrival_of_an_opt_out_is_attributed_but_not_excused() {
+    for (applied_at_s, expected_count) in [(Some(10.9), 1), (Some(10.6), 0), (None, 0)] {
         let mut records = build_valid_records();
         (records.frames[0].time_s, records.orders[0].time_s) = (11.0, 11.0);
-        records.replays.push(build_replay(5, 2, 10.5, confirmed_at_s));
-        assert_eq!(count_attributed_violations(&records), [(1, expected_count); 2], "{confirmed_at_s:?}");
+        records.replays.push(build_replay(5, 2, 10.5, applied_at_s));
+        assert_eq!(count_attributed_violations(&records), [(1, expected_count); 2], "{applied_at_s:?}");
     }
+}
+
+/// The library has the opt-out at 10.1 s.
+fn build_radio_records(frame_s: f64, commands: &[(RadioCommandKind, f64, f64)]) -> Records {
+    let mut records = build_valid_records();
+    records.frames[0].time_s = frame_s;
+    records.replays.push(build_replay(5, 2, 10.0, Some(10.1)));
+    records.radio_commands.extend(commands.iter().map(|&(command, sent_at_s, received_at_s)| RadioCommandRecord {
+        sent_at_s,
+        received_at_s,
+        phone_id: PhoneId(2),
+        command,
+        frame_count: 1,
+    }));
+    records
+}
+
+/// journal/bugs/mass-crash-delays-refusals.md
+#[test]
+fn frame_after_an_opt_out_is_attributed_to_a_late_radio_but_not_to_a_late_purge() {
+    for (purge_sent_at_s, expected_count) in [(10.1, 1), (11.0, 0)] {
+        let commands = [(RadioCommandKind::Purge, purge_sent_at_s, 11.1), (RadioCommandKind::Transmit, 10.05, 11.0)];
+        assert_eq!(count_attributed_violations(&build_radio_records(11.0, &commands)), [(1, expected_count)]);
+    }
+}
+
+#[test]
+fn frame_that_leaves_a_phone_after_its_library_had_the_opt_out_has_no_tolerance() {
+    let list_rules = |sent_at_s, extra_events| {
+        let records = build_radio_records(10.2, &[(RadioCommandKind::Transmit, sent_at_s, 10.2)]);
+        let verdicts = check_records(&Records { extra_events, ..records }).verdicts;
+        Vec::from_iter(verdicts.into_iter().flat_map(|verdict| verdict.violations).map(|violation| violation.rule))
+    };
+    assert_eq!(list_rules(10.101, ""), ["frame_after_library_opt_out"]);
+    assert!(list_rules(10.099, "").is_empty() && list_rules(10.16, "10.15,opt_in,2,,,\n").is_empty());
 }
 
 #[test]
