@@ -17,6 +17,7 @@ pub(crate) const ORDER_LOG: &str = "orders";
 pub(crate) const EGRESS_LOG: &str = "egress";
 pub(crate) const FRAME_LOG: &str = "frames";
 pub(crate) const SENDER_LOG: &str = "senders";
+pub(crate) const COMMAND_LOG: &str = "commands";
 pub(crate) const TRAFFIC_LOG: &str = "traffic";
 
 /// A server, by its index in the cluster configuration.
@@ -65,6 +66,7 @@ impl NodeId {
             command.arg(format!("--seed={}", options.radio_seed));
             command.arg(format!("--loss-burst-frames={}", options.loss_burst_frames));
             command.arg("--sender-log").arg(get_path(SENDER_LOG));
+            command.arg("--command-log").arg(get_path(COMMAND_LOG));
         } else {
             command.arg("--data-directory").arg(self.get_data_directory(directory));
         }

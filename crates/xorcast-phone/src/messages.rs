@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use xorcast_net::Token;
-use xorcast_proto::{Holding, RefusalReason, Rendition, RequestSerial, Role, SourceBytes};
+use xorcast_proto::{Holding, RefusalReason, Rendition, RequestSerial, Role, SourceBytes, Timestamp};
 
 /// Names a request in commands and events. The client chooses it.
 pub type RequestTag = u64;
@@ -108,6 +108,8 @@ pub enum Event {
     /// The change is in effect and on disk.
     ConsentChanged {
         is_sharing: bool,
+        /// When the library had the change, in microseconds of Unix time.
+        applied_at_us: Timestamp,
     },
     /// A command was invalid, or a background operation failed. The phone keeps running.
     Error {

@@ -97,7 +97,7 @@ async fn console_reports_invalid_commands_and_continues() {
         loop {
             match serde_json::from_str(&lines.next_line().await.unwrap().unwrap()).unwrap() {
                 Event::Error { message } => messages.push(message),
-                Event::ConsentChanged { is_sharing: true } => return messages,
+                Event::ConsentChanged { is_sharing: true, .. } => return messages,
                 _ => {}
             }
         }

@@ -30,8 +30,9 @@ async fn start_phone(directory: &std::path::Path) -> (Phone, ClusterSetup, [TcpL
 }
 
 fn start_radio(setup: &ClusterSetup) {
-    let [frame_log, sender_log, traffic_log] = [None, None, None];
-    let options = BusServerOptions { index: 0, seed: 0, loss_burst_frames: 1.0, frame_log, sender_log, traffic_log };
+    let [frame_log, sender_log, traffic_log, command_log] = [None, None, None, None];
+    let options =
+        BusServerOptions { index: 0, seed: 0, loss_burst_frames: 1.0, frame_log, sender_log, traffic_log, command_log };
     tokio::spawn(BusServer::bind(setup.config.clone(), &setup.radio, options).unwrap().serve(std::future::pending()));
 }
 

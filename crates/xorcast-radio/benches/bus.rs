@@ -81,6 +81,7 @@ fn server_and_clients(bencher: Bencher, scale: u64) {
         frame_log: None,
         sender_log: None,
         traffic_log: None,
+        command_log: None,
     };
     let server_runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
     let server =

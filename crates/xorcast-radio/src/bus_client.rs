@@ -15,6 +15,7 @@ use xorcast_net::{
 };
 use xorcast_proto::CellId;
 
+use crate::bus_protocol::StampedCommand;
 use crate::radio::CommandQueue;
 use crate::{EventBatch, Radio, RadioCommand, RadioEvent};
 
@@ -114,7 +115,8 @@ impl BusClient<'_> {
         self.commands.push_command(RadioCommand::Purge);
         // These are flushed with the `Purge` above.
         writer.enqueue(&default_cell);
-        writer.enqueue(&RadioCommand::Subscribe(self.commands.lock_state().subscriptions.clone()));
+        writer
+            .enqueue(&StampedCommand::from(RadioCommand::Subscribe(self.commands.lock_state().subscriptions.clone())));
         tokio::select! {
             Err(error) = send_commands(self.commands, writer) => Err(error.into()),
             result = self.receive_events(server, reader) => result,
@@ -171,6 +173,6 @@ async fn connect_to_fallback(
 
 async fn send_commands(commands: &CommandQueue, mut writer: MessageWriter) -> std::io::Result<Infallible> {
     loop {
-        writer.send(&commands.pop_command().await).await?;
+        writer.send(&StampedCommand::from(commands.pop_command().await)).await?;
     }
 }

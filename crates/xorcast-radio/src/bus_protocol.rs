@@ -4,14 +4,31 @@
 //!
 //! - An operator stays in TLS and sends [`ControlRequest`]s, each answered by a [`ControlResponse`].
 //! - A phone continues in plain TCP, so frames cost no encryption. It sends its default `CellId`, then framed
-//!   [`crate::RadioCommand`]s, and receives the records of [`crate::EventBatch`]. The server writes nothing between
+//!   [`StampedCommand`]s, and receives the records of [`crate::EventBatch`]. The server writes nothing between
 //!   the handshake and that `CellId`, so neither TLS layer can consume plain bytes.
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
-use xorcast_proto::{CellId, PhoneId};
+use xorcast_proto::{CellId, PhoneId, Timestamp};
+
+use crate::RadioCommand;
 
 pub(crate) const MAX_MESSAGE_BYTES: usize = crate::MAX_BATCH_BYTES + 64;
+
+#[derive(Debug, Encode, Decode)]
+pub(crate) struct StampedCommand {
+    #[n(0)]
+    pub command: RadioCommand,
+    /// The phone's time when it wrote the command to the connection. Only the server's command log uses it.
+    #[n(1)]
+    pub sent_at: Timestamp,
+}
+
+impl From<RadioCommand> for StampedCommand {
+    fn from(command: RadioCommand) -> Self {
+        Self { command, sent_at: xorcast_net::get_timestamp() }
+    }
+}
 
 /// A `cell` of `None` means every cell, except in `SetPhoneCells`, where it means no radio link.
 #[derive(Clone, Debug, Encode, Decode)]

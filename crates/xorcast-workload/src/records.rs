@@ -16,7 +16,7 @@ use crate::{PhoneLabels, WorkloadError};
 pub(crate) const RATE_WINDOW_S: f64 = 5.0;
 
 /// The columns that a result file may omit.
-const OPTIONAL_COLUMNS: [&str; 2] = ["rendition", "refusal_reason"];
+const OPTIONAL_COLUMNS: [&str; 3] = ["rendition", "refusal_reason", "applied_at_s"];
 
 /// A row of one result file.
 pub trait Record: DeserializeOwned {
@@ -164,8 +164,22 @@ define_records! {
         phone_id: PhoneId => get_label,
         host: String,
         replayed_at_s: f64,
-        /// When the phone reported that an `opt_out` or `opt_in` was in effect.
+        /// When the harness read the phone's report that an `opt_out` or `opt_in` was on disk.
         confirmed_at_s: Option<f64>,
+        /// When the phone's library had that change, recorded by the phone.
+        #[serde(default)]
+        applied_at_s: Option<f64>,
+    }
+
+    /// Frames that left a phone, or its purge of them, recorded by the bus. The file is optional, in any order.
+    RadioCommandRecord in "radio_commands.csv" {
+        /// When the phone wrote the command to its radio, on the phone's clock.
+        sent_at_s: f64,
+        received_at_s: f64,
+        #[serde(deserialize_with = "deserialize_phone_id")]
+        phone_id: PhoneId => get_label,
+        command: RadioCommandKind,
+        frame_count: u32,
     }
 
     /// A period in which a host did not run a thread that was ready. The file is optional, in any order.
@@ -204,6 +218,14 @@ pub enum Outcome {
     Interrupted,
     #[default]
     Unfinished,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum RadioCommandKind {
+    #[default]
+    Transmit,
+    Purge,
 }
 
 fn deserialize_rendition<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Rendition, D::Error> {

@@ -10,8 +10,9 @@ use xorcast_net::ClusterConfig;
 use xorcast_proto::Scheme;
 use xorcast_workload::{
     FrameRecord, OrderRecord, OriginRecord, PhoneLabels, PlacementAckRecord, PlacementStateRecord, PlaybackRecord,
-    Record, RecordWriter, ReplayRecord, Report, RequestRecord, SeekRecord, SenderRecord, StallRecord, TrafficRecord,
-    VersionRecord, Workload, prepare_output_directory, read_records, visit_records, write_records, write_report,
+    RadioCommandRecord, Record, RecordWriter, ReplayRecord, Report, RequestRecord, SeekRecord, SenderRecord,
+    StallRecord, TrafficRecord, VersionRecord, Workload, prepare_output_directory, read_records, visit_records,
+    write_records, write_report,
 };
 
 use super::HostOptions;
@@ -129,6 +130,7 @@ pub fn merge_results(
         concatenate_records::<FrameRecord>,
         concatenate_records::<SenderRecord>,
         concatenate_records::<TrafficRecord>,
+        concatenate_records::<RadioCommandRecord>,
         concatenate_records::<OrderRecord>,
         concatenate_records::<ReplayRecord>,
         concatenate_records::<StallRecord>,

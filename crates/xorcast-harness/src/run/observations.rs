@@ -67,9 +67,10 @@ impl Observations {
         self.replayed_events.push(record);
     }
 
-    pub fn confirm_consent(&mut self, is_sharing: bool, time_s: f64) {
+    pub fn confirm_consent(&mut self, is_sharing: bool, applied_at_s: f64, time_s: f64) {
         if let Some((index, _)) = self.unconfirmed_consents.extract_if(.., |(_, other)| *other == is_sharing).next() {
-            self.replayed_events[index].confirmed_at_s = Some(time_s);
+            let record = &mut self.replayed_events[index];
+            (record.applied_at_s, record.confirmed_at_s) = (Some(applied_at_s), Some(time_s));
         }
     }
 

@@ -108,7 +108,7 @@ impl PhoneReplay {
             let Some((index, event)) = index.zip(event) else { break };
             self.observe_during(clock.sleep_until(event.time_s)).await?;
             let (phone_id, host, replayed_at_s) = (self.options.id, context.host.clone(), clock.get_time_s());
-            let record = ReplayRecord { event_index: index, phone_id, host, replayed_at_s, confirmed_at_s: None };
+            let record = ReplayRecord { event_index: index, phone_id, host, replayed_at_s, ..Default::default() };
             self.observations.lock().record_replay(record, event.kind, self.process.is_some());
             self.replay_event(index as RequestTag, event.kind, replayed_at_s).await?;
         }
@@ -371,7 +371,9 @@ impl PhoneReplay {
                 let entry = observations.requests.entry(tag);
                 entry.and_modify(|record| (record.decided_at_s, record.rendition) = (Some(time_s), rendition));
             }
-            Event::ConsentChanged { is_sharing } => observations.confirm_consent(is_sharing, time_s),
+            Event::ConsentChanged { is_sharing, applied_at_us } => {
+                observations.confirm_consent(is_sharing, self.to_time_s(applied_at_us), time_s)
+            }
             Event::Refused { tag, reason, .. } => observations.refuse_request(tag, Some(reason), time_s),
             Event::Cancelled { tag } => drop(observations.close_request(tag, Outcome::Cancelled, time_s)),
             Event::Failed { tag, message } => {

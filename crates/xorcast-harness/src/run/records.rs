@@ -10,14 +10,14 @@ use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt};
 use xorcast_api::ApiClient;
 use xorcast_workload::{
-    FrameRecord, OrderRecord, OriginRecord, PhoneLabels, PlacementStateRecord, PlaybackRecord, Record, RecordWriter,
-    SenderRecord, TrafficRecord, Workload, prepare_output_directory, write_records,
+    FrameRecord, OrderRecord, OriginRecord, PhoneLabels, PlacementStateRecord, PlaybackRecord, RadioCommandRecord,
+    Record, RecordWriter, SenderRecord, TrafficRecord, Workload, prepare_output_directory, write_records,
 };
 
 use super::clock::MatchClock;
 use super::observations::count_pieces;
 use super::phone_pool::PhonePool;
-use crate::node::{EGRESS_LOG, FRAME_LOG, ORDER_LOG, SENDER_LOG, TRAFFIC_LOG};
+use crate::node::{COMMAND_LOG, EGRESS_LOG, FRAME_LOG, ORDER_LOG, SENDER_LOG, TRAFFIC_LOG};
 use crate::{LocalCluster, ProcessKind};
 
 /// The subdirectory of the output directory that holds the nodes' standard error.
@@ -86,6 +86,10 @@ pub async fn write_node_records(
         record.first_frame_s = clock.convert_unix_time(record.first_frame_s);
         record.last_frame_s = clock.convert_unix_time(record.last_frame_s);
     })?;
+    logs.convert_logs(ProcessKind::Radio, COMMAND_LOG, |record: &mut RadioCommandRecord| {
+        record.sent_at_s = clock.convert_unix_time(record.sent_at_s);
+        record.received_at_s = clock.convert_unix_time(record.received_at_s);
+    })?;
     logs.convert_logs(ProcessKind::Coordinator, ORDER_LOG, |record: &mut OrderRecord| {
         record.time_s = clock.convert_unix_time(record.time_s);
     })
@@ -110,7 +114,7 @@ impl NodeLogs<'_> {
         let (mut line, mut fields) = (String::new(), csv::StringRecord::new());
         for path in paths {
             let mut reader = BufReader::new(File::open(&path)?);
-            // The node is running, so the last line can be incomplete. All fields are numbers.
+            // The node is running, so the last line can be incomplete. No field is quoted.
             while reader.read_line(&mut line)? > 0 && line.ends_with('\n') {
                 fields.clear();
                 fields.extend(line.trim_end().split(','));

@@ -12,6 +12,8 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
+use xorcast_net::get_timestamp;
+use xorcast_proto::Timestamp;
 
 use crate::gateway::{CLIP_RETENTION, Gateway};
 use crate::messages::{Command, Event, RequestTag, encode_line};
@@ -96,11 +98,16 @@ impl ConsentReporter {
         let mut resets = phone.watch_consent_resets();
         while resets.changed().await.is_ok() {
             // A command can have followed the reset.
-            self.report_change(phone.get_status().has_consent, std::future::ready(Ok(())));
+            self.report_change(phone.get_status().has_consent, get_timestamp(), std::future::ready(Ok(())));
         }
     }
 
-    fn report_change(&self, is_sharing: bool, save: impl Future<Output = io::Result<()>> + Send + 'static) {
+    fn report_change(
+        &self,
+        is_sharing: bool,
+        applied_at_us: Timestamp,
+        save: impl Future<Output = io::Result<()>> + Send + 'static,
+    ) {
         let mut last_report = self.last_report.lock();
         let (previous_report, events) = (last_report.take(), self.events.clone());
         *last_report = Some(tokio::spawn(async move {
@@ -108,7 +115,7 @@ impl ConsentReporter {
                 _ = previous_report.await;
             }
             let event = match save.await {
-                Ok(()) => Event::ConsentChanged { is_sharing },
+                Ok(()) => Event::ConsentChanged { is_sharing, applied_at_us },
                 Err(error) => Event::Error { message: format!("cannot save the consent: {error}") },
             };
             _ = events.send(event).await;
@@ -182,7 +189,7 @@ impl Interpreter<'_> {
             }
             Command::Prefetch { clip_id } => self.phone.prefetch_clip(&clip_id),
             Command::SetConsent { is_sharing } => {
-                self.consent_reporter.report_change(is_sharing, self.phone.set_consent(is_sharing));
+                self.consent_reporter.report_change(is_sharing, get_timestamp(), self.phone.set_consent(is_sharing));
             }
             Command::SetSuspended { is_suspended } => self.phone.set_suspended(is_suspended),
             Command::SetFill { is_allowed, fill_fraction } => {

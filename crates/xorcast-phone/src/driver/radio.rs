@@ -155,9 +155,16 @@ mod tests {
         let venue = VenueParameters { bus_loss: 0.0, ..VenueParameters::reference(50) };
         let topology = Topology::allocate_loopback(1, 1, venue.cell_count).unwrap();
         let (setup, directory) = (ClusterSetup::generate(venue, topology).unwrap(), tempfile::tempdir().unwrap());
-        let [frame_log, sender_log, traffic_log] = [None, None, None];
-        let options =
-            BusServerOptions { index: 0, seed: 0, loss_burst_frames: 1.0, frame_log, sender_log, traffic_log };
+        let [frame_log, sender_log, traffic_log, command_log] = [None, None, None, None];
+        let options = BusServerOptions {
+            index: 0,
+            seed: 0,
+            loss_burst_frames: 1.0,
+            frame_log,
+            sender_log,
+            traffic_log,
+            command_log,
+        };
         let server = BusServer::bind(setup.config.clone(), &setup.radio, options).unwrap();
         tokio::spawn(server.serve(std::future::pending()));
         let [token, receiver_token] = [1, 2].map(|id| setup.issue_token(Scope::Phone(PhoneId(id))));

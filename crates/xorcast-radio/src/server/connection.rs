@@ -14,7 +14,8 @@ use xorcast_proto::{CellId, PhoneId};
 
 use super::ServerState;
 use super::cell::{Cell, ChunkSender};
-use crate::bus_protocol::MAX_MESSAGE_BYTES;
+use super::traffic_log::log_command;
+use crate::bus_protocol::{MAX_MESSAGE_BYTES, StampedCommand};
 use crate::{EventBatch, RadioCommand, RadioEvent};
 
 /// Holds the frames of a typical order, so that they cost one read.
@@ -109,8 +110,11 @@ impl PhoneLink<'_> {
                         cell.update_bus(|bus, _| bus.set_phone_loss(self.phone, loss));
                     }
                 }
-                command = reader.receive::<RadioCommand>() => {
-                    let command = command?;
+                command = reader.receive::<StampedCommand>() => {
+                    let StampedCommand { command, sent_at } = command?;
+                    if let Some(log) = &self.server.command_log {
+                        log_command(log, self.phone, &command, sent_at);
+                    }
                     if matches!(command, RadioCommand::Subscribe(_)) {
                         subscribe_command = command.clone();
                     }

@@ -37,6 +37,8 @@ pub struct BusServerOptions {
     pub sender_log: Option<PathBuf>,
     /// A file to which to append a row of `traffic.csv` for each sender and second, with Unix times.
     pub traffic_log: Option<PathBuf>,
+    /// Gets the rows of radio_commands.csv, with Unix times.
+    pub command_log: Option<PathBuf>,
 }
 
 /// What an operator has set for one phone.
@@ -55,6 +57,7 @@ struct ServerState {
     revocations: RevocationList,
     cell_ids: Range<u32>,
     cells: Vec<Cell>,
+    command_log: Option<RecordLog>,
     phones: Mutex<FxHashMap<PhoneId, watch::Sender<PhoneSettings>>>,
 }
 
@@ -79,7 +82,8 @@ pub struct BusServer {
 impl BusServer {
     /// Listens on the server's address. Requires a Tokio runtime.
     pub fn bind(config: ClusterConfig, secrets: &RadioSecrets, options: BusServerOptions) -> io::Result<Self> {
-        let BusServerOptions { index, seed, loss_burst_frames, frame_log, sender_log, traffic_log } = options;
+        let BusServerOptions { index, seed, loss_burst_frames, frame_log, sender_log, traffic_log, command_log } =
+            options;
         let build_error = |message| io::Error::new(io::ErrorKind::InvalidInput, message);
         let radio = config.radios.get(index).ok_or_else(|| {
             build_error(format!("the radio index is {index}, but the configuration has {} radios", config.radios.len()))
@@ -109,7 +113,9 @@ impl BusServer {
         let acceptor = Acceptor::new(&config, &secrets.tls).map_err(io::Error::other)?;
         let report = RadioReport { radio_index: options.index, certificate: secrets.tls.certificate.clone() };
         let revocations = RevocationList::spawn(&config, report).map_err(io::Error::other)?;
-        let state = ServerState { config, acceptor, revocations, cell_ids, cells, phones: Mutex::default() };
+        let command_log = open_log(command_log)?;
+        let state =
+            ServerState { config, acceptor, revocations, cell_ids, cells, command_log, phones: Mutex::default() };
         Ok(Self { listener, state: Arc::new(state) })
     }
 

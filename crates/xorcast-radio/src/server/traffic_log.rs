@@ -4,7 +4,7 @@ use rustc_hash::FxHashMap;
 use xorcast_net::RecordLog;
 use xorcast_proto::{CellId, PhoneId, Timestamp};
 
-use crate::FrameRecord;
+use crate::{FrameRecord, RadioCommand};
 
 /// The senders of one cell in one second of Unix time.
 #[derive(Default)]
@@ -30,6 +30,17 @@ impl std::fmt::Display for UnixTime {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(formatter, "{}.{:06}", self.0.0 / 1_000_000, self.0.0 % 1_000_000)
     }
+}
+
+/// Records when frames left `phone`, and when it purged them. Either can precede the server's read by any time.
+pub(super) fn log_command(log: &RecordLog, phone: PhoneId, command: &RadioCommand, sent_at: Timestamp) {
+    let (kind, frame_count) = match command {
+        RadioCommand::Transmit { frames, .. } => ("transmit", frames.iter().count()),
+        RadioCommand::Purge => ("purge", 0),
+        _ => return,
+    };
+    let [sent_s, received_s] = [sent_at, xorcast_net::get_timestamp()].map(UnixTime);
+    log.append(format_args!("{sent_s},{received_s},{phone},{kind},{frame_count}"));
 }
 
 impl TrafficCounters {

@@ -18,7 +18,15 @@ fn generate_setup() -> ClusterSetup {
 }
 
 fn build_options(index: usize) -> BusServerOptions {
-    BusServerOptions { index, seed: 0, loss_burst_frames: 1.0, frame_log: None, sender_log: None, traffic_log: None }
+    BusServerOptions {
+        index,
+        seed: 0,
+        loss_burst_frames: 1.0,
+        frame_log: None,
+        sender_log: None,
+        traffic_log: None,
+        command_log: None,
+    }
 }
 
 /// The returned future stops the server.
@@ -53,9 +61,10 @@ async fn wait_for_phone_count(control: &mut RadioControlClient, cell: usize, pho
 #[tokio::test]
 async fn frames_arrive_with_the_sender_of_the_token_and_use_contiguous_airtime() {
     let (setup, directory) = (generate_setup(), tempfile::tempdir().unwrap());
-    let [frame_log, sender_log, traffic_log] =
-        ["frames", "senders", "traffic"].map(|name| Some(directory.path().join(name)));
-    let stop_server = start_server(&setup, BusServerOptions { frame_log, sender_log, traffic_log, ..build_options(0) });
+    let [frame_log, sender_log, traffic_log, command_log] =
+        ["frames", "senders", "traffic", "commands"].map(|name| Some(directory.path().join(name)));
+    let stop_server =
+        start_server(&setup, BusServerOptions { frame_log, sender_log, traffic_log, command_log, ..build_options(0) });
     let (mut sender, mut receiver) = (connect_phone(&setup, u64::MAX, 0).await, connect_phone(&setup, 2, 0).await);
     receiver.set_subscriptions(&[5]).await;
     sender.transmit_frames(&[5, 6], 300, None).await;
@@ -75,6 +84,11 @@ async fn frames_arrive_with_the_sender_of_the_token_and_use_contiguous_airtime()
         expected_traffic += &format!("{first_s:.6},{last_s:.6},0,{},{byte_count},1000,{byte_count},0\n", u64::MAX);
     }
     assert_eq!(read_log("traffic"), expected_traffic);
+    let (commands, suffix) = (read_log("commands"), format!(",{},transmit,300", u64::MAX));
+    let times = commands.lines().find_map(|line| line.strip_suffix(&suffix)).unwrap().replace('.', "");
+    let command_times_us = times.split(',').map(|time| time.parse::<u64>().unwrap());
+    assert!(command_times_us.chain([times_us[0]]).is_sorted(), "{commands}");
+    assert!(commands.contains(&format!(",{},purge,0\n", u64::MAX)), "{commands}");
 }
 
 #[tokio::test]

@@ -2,6 +2,7 @@
 
 mod envelope;
 mod links;
+mod opt_outs;
 mod placement;
 mod playback;
 mod replay;

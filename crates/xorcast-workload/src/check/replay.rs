@@ -27,8 +27,9 @@ impl ReplayHistory {
         hosts.next().is_some_and(|first_host| hosts.any(|host| host != first_host))
     }
 
-    pub fn get_confirmation_time_s(&self, event_index: usize) -> Option<f64> {
-        self.events.get(&event_index)?.confirmed_at_s
+    /// Returns when the phone's library had a change of consent.
+    pub fn get_application_time_s(&self, event_index: usize) -> Option<f64> {
+        self.events.get(&event_index)?.applied_at_s
     }
 
     /// Returns whether a request that ended at `finish_s` was on time when counted from its actual start, or its host

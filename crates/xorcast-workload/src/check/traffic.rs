@@ -8,6 +8,7 @@ use xorcast_proto::timing::{LEASE_DURATION, MAX_CLOCK_OFFSET_S};
 use xorcast_proto::{CellId, MAX_FRAME_BYTES, PhoneId, to_bytes_per_second};
 
 use super::Promise::{Consent, ConsistentRecords, RateCaps};
+use super::opt_outs::check_radio_commands;
 use super::replay::ReplayHistory;
 use super::{EVENT_TOLERANCE_S, Findings};
 use crate::records::{RATE_WINDOW_S, get_window_index};
@@ -23,30 +24,37 @@ const RATE_TOLERANCE: f64 = 1.02;
 /// What the workload says about one phone over time.
 struct PhoneHistory {
     is_sharing: Timeline<bool>,
-    /// Like `is_sharing`, with each opt-out at the time of its confirmation.
-    is_confirmed_sharing: Timeline<bool>,
+    /// Like `is_sharing`, with each opt-out at the time at which the library had it.
+    has_library_consent: Timeline<bool>,
+    /// Like `has_library_consent`, with each opt-out later by the time that its purge waited for the radio.
+    has_radio_consent: Timeline<bool>,
     is_running: Timeline<bool>,
     is_present: Timeline<bool>,
 }
 
 impl PhoneHistory {
-    fn set_consent(&mut self, is_sharing: bool, time_s: f64, confirmed_at_s: f64) {
+    fn set_consent(&mut self, is_sharing: bool, time_s: f64, applied_s: f64, purge_delay_s: f64) {
         self.is_sharing.push(time_s, is_sharing);
-        let ordered_s = self.is_confirmed_sharing.list_change_times().fold(confirmed_at_s, f64::max);
-        self.is_confirmed_sharing.push(ordered_s, is_sharing);
+        for (timeline, change_s) in
+            [(&mut self.has_library_consent, applied_s), (&mut self.has_radio_consent, applied_s + purge_delay_s)]
+        {
+            timeline.push(timeline.list_change_times().fold(change_s, f64::max), is_sharing);
+        }
     }
 
-    /// Records a violation of `rule` unless `is_permitted` accepts the consent of the workload's events.
+    /// Records a violation of `rule` unless `is_permitted` accepts the consent of the workload's events. It follows
+    /// from the replay if `is_permitted` accepts `recorded_consent`.
     fn check_consent(
         &self,
         rule: &str,
+        recorded_consent: &Timeline<bool>,
         is_permitted: impl Fn(&Timeline<bool>) -> bool,
         describe: impl FnOnce() -> String,
         findings: &mut Findings,
     ) {
         let is_satisfied = is_permitted(&self.is_sharing);
         findings.check_rule(is_satisfied, Consent, rule, describe);
-        if !is_satisfied && is_permitted(&self.is_confirmed_sharing) {
+        if !is_satisfied && is_permitted(recorded_consent) {
             findings.attribute_to_replay(Consent, rule);
         }
     }
@@ -61,10 +69,11 @@ struct History {
 }
 
 impl History {
-    fn new(workload: &Workload, replay: &ReplayHistory) -> Self {
+    fn new(workload: &Workload, replay: &ReplayHistory, purge_delays_s: &FxHashMap<usize, f64>) -> Self {
         let start_history = |phone: &crate::Phone| PhoneHistory {
             is_sharing: Timeline::new(phone.is_sharing),
-            is_confirmed_sharing: Timeline::new(phone.is_sharing),
+            has_library_consent: Timeline::new(phone.is_sharing),
+            has_radio_consent: Timeline::new(phone.is_sharing),
             is_running: Timeline::new(true),
             is_present: Timeline::new(phone.cell.is_some()),
         };
@@ -73,9 +82,15 @@ impl History {
         let (mut is_replica_paused, mut is_replica_partitioned) = (Timeline::new(false), Timeline::new(false));
         for (index, &crate::Event { time_s, kind }) in workload.events.iter().enumerate() {
             match kind {
-                EventKind::OptIn { phone } => phones[phone].set_consent(true, time_s, time_s),
+                EventKind::OptIn { phone } => phones[phone].set_consent(true, time_s, time_s, 0.0),
                 EventKind::OptOut { phone } => {
-                    phones[phone].set_consent(false, time_s, replay.get_confirmation_time_s(index).unwrap_or(time_s))
+                    let applied_s = replay.get_application_time_s(index).unwrap_or(time_s);
+                    phones[phone].set_consent(
+                        false,
+                        time_s,
+                        applied_s,
+                        purge_delays_s.get(&index).copied().unwrap_or(0.0),
+                    )
                 }
                 EventKind::PhoneRestart { phone } => phones[phone].is_running.push(time_s, true),
                 EventKind::PhoneCrash { phone } => phones[phone].is_running.push(time_s, false),
@@ -109,7 +124,7 @@ pub(super) fn check_traffic(
     figures: &mut Figures,
     findings: &mut Findings,
 ) -> Result<(), WorkloadError> {
-    let history = History::new(workload, replay);
+    let history = History::new(workload, replay, &check_radio_commands(workload, directory, replay, findings)?);
     check_origin(workload, directory, replay, figures, findings)?;
     let has_traffic = check_bus(workload, &history, directory, figures, findings)?;
     let has_orders = check_orders(workload, &history, directory, findings)?;
@@ -191,7 +206,7 @@ fn check_bus(
                     .into_iter()
                     .all(|time_s| had_value(is_sharing, true, time_s, EVENT_TOLERANCE_S))
             };
-            phone.check_consent("opted_out_sender", is_permitted, describe, findings);
+            phone.check_consent("opted_out_sender", &phone.has_radio_consent, is_permitted, describe, findings);
         }
         let has_valid_size = (1..=MAX_FRAME_BYTES as u32).contains(&max_frame_bytes);
         findings.check_rule(has_valid_size, RateCaps, "invalid_frame_size", describe);
@@ -248,6 +263,12 @@ fn check_orders(
             || had_value(&history.is_replica_paused, true, time_s, message_delay_s)
             || had_value(&history.is_replica_partitioned, true, time_s, lease_s);
         let window_s = if is_blocked { lease_s } else { message_delay_s };
-        phone.check_consent(RULE, |is_sharing| had_value(is_sharing, true, time_s, window_s), describe, findings);
+        phone.check_consent(
+            RULE,
+            &phone.has_library_consent,
+            |is_sharing| had_value(is_sharing, true, time_s, window_s),
+            describe,
+            findings,
+        );
     })
 }

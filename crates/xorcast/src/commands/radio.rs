@@ -41,6 +41,9 @@ pub struct Arguments {
     /// Append a CSV row of counters for each sender and second, in the format of traffic.csv with Unix times.
     #[arg(long, value_name = "FILE")]
     traffic_log: Option<PathBuf>,
+    /// Append a CSV row for each batch of frames and each purge, in the format of radio_commands.csv with Unix times.
+    #[arg(long, value_name = "FILE")]
+    command_log: Option<PathBuf>,
     /// Worker threads [default: by the total rate of the server's cells].
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
@@ -57,10 +60,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         frame_log,
         sender_log,
         traffic_log,
+        command_log,
         threads,
     } = arguments;
     let secrets = RadioSecrets::load(&secrets.unwrap_or_else(|| SecretFile::Radio.get_path(&config)))?;
-    let options = BusServerOptions { index, seed, loss_burst_frames, frame_log, sender_log, traffic_log };
+    let options = BusServerOptions { index, seed, loss_burst_frames, frame_log, sender_log, traffic_log, command_log };
     let data_directory = data_directory.unwrap_or_else(|| config.with_file_name(format!("radio-{index}")));
     let server = Server { role: ServerRole::Radio, index, data_directory: &data_directory, claims: None };
     server.run(server.load_config(&config)?, move |config, stop_signal| {

@@ -160,7 +160,7 @@ async fn phone_fills_again_without_consent_after_a_deletion_of_its_directory() -
     let is_done = |event| {
         match event {
             ClientEvent::Received(clip) => has_clip = clip.hash == xorcast_coding::hash_bytes(&content),
-            ClientEvent::Phone(Event::ConsentChanged { is_sharing }) => has_consent = is_sharing,
+            ClientEvent::Phone(Event::ConsentChanged { is_sharing, .. }) => has_consent = is_sharing,
             ClientEvent::Phone(event @ (Event::Failed { .. } | Event::Refused { .. })) => panic!("{event:?}"),
             _ => {}
         }
