@@ -51,7 +51,7 @@ fn acknowledgement_for_the_previous_run_of_the_app_discards_no_report() {
         current_run.send_message(replica, CoordinatorMessage::RequestsRecorded { sequence });
         current_run.cancel_request(serials[1]);
         current_run.advance_time(Duration::from_secs(2));
-        let expected_stages = [RequestStage::Accepted(Rendition::Original), RequestStage::Cancelled];
+        let expected_stages = [RequestStage::Accepted(Rendition::Original), RequestStage::Abandoned(Duration::ZERO)];
         assert_eq!(record_reports(&mut current_run), expected_stages, "serials {serials:?}");
         current_run.advance_time(DEADLINE);
         assert_eq!(take_reports(&mut current_run), []);
@@ -85,7 +85,7 @@ fn clip_of_one_segment_starts_at_its_completion() {
     fixture.deliver_pieces(PEER, &clip, 0..4);
     let source_bytes = SourceBytes { plain: clip.build_accepted(1).manifest.payload.size_bytes, ..Default::default() };
     let completion = Completion { rendition: Rendition::Original, wait, startup: Some(wait), source_bytes };
-    assert_eq!(record_reports(&mut fixture), [RequestStage::Cancelled, RequestStage::Completed(completion)]);
+    assert_eq!(record_reports(&mut fixture), [RequestStage::Abandoned(wait), RequestStage::Completed(completion)]);
 }
 
 #[test]
@@ -104,6 +104,27 @@ fn startup_time_is_the_earliest_start_without_a_stall() {
         }
         let [RequestStage::Completed(completion)] = record_reports(&mut fixture)[..] else { panic!("no completion") };
         assert_eq!(completion.startup, Some(Duration::from_millis(expected_ms)));
+    }
+}
+
+/// journal/bugs/abandoned-requests-appear-nowhere.md
+#[test]
+fn abandoned_request_reports_the_wait_for_its_start_and_in_its_stalls() {
+    // The first segment has 4 s of playback.
+    for (arrival_ms, departure_ms, expected_ms) in
+        [(None, 15_000, 15_000), (Some(800), 3000, 800), (Some(800), 9000, 5000)]
+    {
+        let (mut fixture, clip) = (Fixture::new(), Clip::with_segments(1, &[4, 4, 4]));
+        let start_time = fixture.now;
+        fixture.start_download(1, &clip);
+        record_reports(&mut fixture);
+        if let Some(arrival_ms) = arrival_ms {
+            fixture.advance_time(Duration::from_millis(arrival_ms));
+            fixture.deliver_pieces(PEER, &clip, clip.list_pieces(0, 0..4));
+        }
+        fixture.advance_time(start_time + Duration::from_millis(departure_ms) - fixture.now);
+        fixture.cancel_request(1);
+        assert_eq!(record_reports(&mut fixture), [RequestStage::Abandoned(Duration::from_millis(expected_ms))]);
     }
 }
 
