@@ -40,11 +40,15 @@ pub enum RequestStage {
     /// The fan's deadline has passed, or the download has failed. A completion can follow.
     #[n(2)]
     Late,
-    /// The app has ended the request before it was late.
+    /// The request has failed before its acceptance. Up to release 0.4.0, it was also the stage `Abandoned`.
     #[n(3)]
     Cancelled,
     #[n(4)]
     Completed(#[n(0)] Completion),
+    /// The app has ended the request before it was late. Until then, the fan had waited this long for playback to
+    /// begin or to continue.
+    #[n(5)]
+    Abandoned(#[n(0)] Duration),
 }
 
 /// Times count from the fan's request.
@@ -87,6 +91,7 @@ pub struct RequestCounts {
     pub low_count: u64,
     /// Failed, or incomplete at the deadline, whether or not they are still open.
     pub late_count: u64,
+    /// Abandoned, or failed before the acceptance.
     pub cancelled_count: u64,
     /// Of the completed requests.
     pub source_bytes: SourceBytes,
@@ -94,12 +99,19 @@ pub struct RequestCounts {
     pub waits: DurationHistogram,
     /// Of the played requests.
     pub startups: DurationHistogram,
+    /// Of the abandoned requests.
+    #[serde(default)]
+    pub abandoned_waits: DurationHistogram,
 }
 
 impl RequestCounts {
     /// Counts the requests that completed by the deadline in either rendition.
     pub fn count_played(&self) -> u64 {
         self.served_count + self.low_count
+    }
+
+    pub fn count_abandoned(&self) -> u64 {
+        self.abandoned_waits.count_durations()
     }
 
     /// Returns the denominator of the served and the played share.
@@ -116,6 +128,10 @@ impl RequestCounts {
             RequestStage::Accepted(_) => self.accepted_count += 1,
             RequestStage::Late => self.late_count += 1,
             RequestStage::Cancelled => self.cancelled_count += 1,
+            RequestStage::Abandoned(wait) => {
+                self.cancelled_count += 1;
+                self.abandoned_waits.record_duration(wait);
+            }
             RequestStage::Completed(Completion { rendition, wait, startup, source_bytes }) => {
                 self.add_source_bytes(source_bytes);
                 self.waits.record_duration(wait);
@@ -146,6 +162,7 @@ impl RequestCounts {
         self.add_source_bytes(other.source_bytes);
         self.waits.add_histogram(&other.waits);
         self.startups.add_histogram(&other.startups);
+        self.abandoned_waits.add_histogram(&other.abandoned_waits);
     }
 
     fn add_source_bytes(&mut self, added: SourceBytes) {
@@ -156,6 +173,12 @@ impl RequestCounts {
             *total = total.saturating_add(byte_count);
         }
     }
+}
+
+/// Returns the index of a quantile among `count` sorted values: the first that covers that share of them.
+/// So the 99th percentile of up to 99 values is their maximum.
+pub fn get_quantile_index(quantile: f64, count: u64) -> u64 {
+    ((quantile * count as f64).ceil() as u64).saturating_sub(1)
 }
 
 /// Counts durations, each rounded up to two significant digits of milliseconds.
@@ -190,16 +213,16 @@ impl DurationHistogram {
         Duration::from_micros(self.sum_us)
     }
 
-    /// Returns the duration at index `quantile * (count - 1)`, rounded down, of the sorted durations.
+    /// Returns the duration at [`get_quantile_index`] of the sorted durations.
     pub fn get_quantile(&self, quantile: f64) -> Option<Duration> {
-        let (index, mut count) = ((quantile * self.count_durations().saturating_sub(1) as f64) as u64, 0);
+        let (index, mut count) = (get_quantile_index(quantile, self.count_durations()), 0);
         self.list_buckets().find_map(|(limit, bucket_count)| {
             count += bucket_count;
             (count > index).then_some(limit)
         })
     }
 
-    fn add_histogram(&mut self, other: &Self) {
+    pub fn add_histogram(&mut self, other: &Self) {
         add_map(&mut self.counts_by_limit_ms, &other.counts_by_limit_ms);
         self.sum_us += other.sum_us;
     }
@@ -220,7 +243,15 @@ mod tests {
         for duration_us in [0, 7_001, 431_000, 1_000_000, 19_000_001, u64::MAX] {
             histogram.record_duration(Duration::from_micros(duration_us));
         }
-        let quantiles = [0.0, 0.2, 0.5, 0.7, 0.99, 1.0].map(|quantile| histogram.get_quantile(quantile).unwrap());
+        let quantiles = [0.0, 0.2, 0.5, 0.6, 0.8, 1.0].map(|quantile| histogram.get_quantile(quantile).unwrap());
         assert_eq!(quantiles, [0, 8, 440, 1000, 20_000, 1_000_000].map(Duration::from_millis));
+    }
+
+    /// journal/bugs/tail-startup-of-few-requests.md
+    #[test]
+    fn tail_of_two_durations_is_the_longer_one() {
+        let (mut histogram, durations) = (DurationHistogram::default(), [40, 800].map(Duration::from_millis));
+        durations.into_iter().for_each(|duration| histogram.record_duration(duration));
+        assert_eq!([0.5, 0.99].map(|quantile| histogram.get_quantile(quantile).unwrap()), durations);
     }
 }
