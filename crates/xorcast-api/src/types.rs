@@ -73,6 +73,12 @@ pub struct Status {
     /// The age of the oldest open request of the replicated state.
     #[serde(default)]
     pub oldest_request_age_s: Option<f64>,
+    /// The requests of the current match that their fans have left.
+    #[serde(default)]
+    pub abandoned_request_count: u64,
+    /// The median and the 99th percentile of the time that those fans had waited for playback.
+    #[serde(default)]
+    pub abandoned_waits_s: Option<[f64; 2]>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use xorcast_proto::RequestCounts;
+use xorcast_proto::{DurationHistogram, RequestCounts};
 
 /// Groups the digits by three: `12,345`.
 pub fn format_count(count: u64) -> String {
@@ -33,11 +33,16 @@ pub fn format_rate(mbit_s: f64) -> String {
 
 /// Formats the p50 and the p99 startup time: `exact_s` if it is known, and otherwise the limits of the histogram's buckets.
 pub(crate) fn format_startups(counts: &RequestCounts, exact_s: Option<[f64; 2]>) -> [String; 2] {
-    let format_limit = |limit: Duration| format!("{} s", limit.as_secs_f64() as f32);
     match exact_s {
         Some(times_s) => times_s.map(|time_s| format!("{time_s:.2} s")),
-        None => [0.5, 0.99].map(|quantile| counts.startups.get_quantile(quantile).map_or("–".to_owned(), format_limit)),
+        None => format_quantiles(&counts.startups),
     }
+}
+
+/// Formats the p50 and the p99.
+pub(crate) fn format_quantiles(histogram: &DurationHistogram) -> [String; 2] {
+    let format_limit = |limit: Duration| format!("{} s", limit.as_secs_f64() as f32);
+    [0.5, 0.99].map(|quantile| histogram.get_quantile(quantile).map_or("–".to_owned(), format_limit))
 }
 
 /// Formats an axis value without floating-point noise.

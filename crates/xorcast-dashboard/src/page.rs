@@ -5,7 +5,7 @@ use xorcast_proto::SourceBytes;
 
 use crate::bowl::render_bowl;
 use crate::document::render_document;
-use crate::format::{format_count, format_rate, format_share, format_startups};
+use crate::format::{format_count, format_quantiles, format_rate, format_share, format_startups};
 use crate::histogram::render_wait_histogram;
 use crate::plot::{AMBER, BLUE, GRAY, GREEN, RED, VIOLET};
 use crate::tables::{render_cell_table, render_refused_clips, render_requested_clips, render_rows};
@@ -62,13 +62,18 @@ impl VenueView {
         render_document(&self.title, &self.badges, self.is_live, &self.alerts, &content)
     }
 
-    fn list_figures(&self, totals: &RequestCounts) -> [Figure; 8] {
+    fn list_figures(&self, totals: &RequestCounts) -> [Figure; 9] {
         let settled_count = totals.count_settled();
         let byte_count =
             SOURCES.map(|(.., select)| select(totals.source_bytes)).into_iter().fold(0, u64::saturating_add);
         let [median_startup, tail_startup] = format_startups(totals, self.exact_startups_s);
         let describe_startup = |name, value| Figure::new(name, value, "until playback can begin");
         let accepted_note = format!("of {} accepted", format_count(totals.accepted_count));
+        let [median_wait, tail_wait] = format_quantiles(&totals.abandoned_waits);
+        let abandoned_note = match totals.count_abandoned() {
+            0 => "left by the fan".to_owned(),
+            _ => format!("waited {median_wait}; p99 {tail_wait}"),
+        };
         let origin_note = format!("of bytes; origin {}", format_share(totals.source_bytes.origin, byte_count));
         [
             Figure::with_share("Played", totals.count_played(), settled_count, "requests"),
@@ -80,6 +85,7 @@ impl VenueView {
                 ..Figure::new("Late", format_count(totals.late_count), accepted_note)
             },
             Figure::with_share("Refused", totals.refused_count, settled_count, "requests"),
+            Figure::new("Abandoned", format_count(totals.count_abandoned()), abandoned_note),
             self.describe_origin_load(),
             Figure::new("By XOR", format_share(totals.source_bytes.xor, byte_count), origin_note),
         ]

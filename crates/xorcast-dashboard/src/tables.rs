@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use maud::{Markup, Render, html};
 
-use crate::format::{format_count, format_share, format_startups};
+use crate::format::{format_count, format_quantiles, format_share, format_startups};
 use crate::{CellView, ClipView, ExactStartups, Health, Indicator, RequestCounts, Row};
 
 const MAX_CLIP_ROW_COUNT: usize = 50;
@@ -107,7 +107,14 @@ impl Render for Entry<'_> {
             counts.refusal_counts.iter().map(|(reason, &count)| describe_count(&format!("Refused: {reason}"), count));
         let [median, tail] = format_startups(counts, self.exact_startups_s);
         let startup = Row::with_text("Startup p50, p99", format!("{median}, {tail}"));
-        let details: Vec<_> = outcomes.into_iter().chain(refusals).chain([startup]).collect();
+        let ([median_wait, tail_wait], abandoned_count) =
+            (format_quantiles(&counts.abandoned_waits), counts.count_abandoned());
+        let abandonment = [
+            describe_count("Abandoned", abandoned_count),
+            Row::with_text("Their wait p50, p99", format!("{median_wait}, {tail_wait}")),
+        ];
+        let abandonment = abandonment.into_iter().filter(|_| abandoned_count > 0);
+        let details: Vec<_> = outcomes.into_iter().chain(refusals).chain([startup]).chain(abandonment).collect();
         html! {
             tbody id={ (self.id) "-row" } {
                 tr {
@@ -119,7 +126,10 @@ impl Render for Entry<'_> {
                             }
                         }
                     }
-                    td { (format_count(count_requests(counts))) }
+                    td {
+                        (format_count(count_requests(counts)))
+                        @if abandoned_count > 0 { small { (format_count(abandoned_count)) " abandoned" } }
+                    }
                     td {
                         (format_share(counts.count_played(), counts.count_settled()))
                         @if counts.late_count > 0 { small.narrow.failed { (format_count(counts.late_count)) " late" } }

@@ -98,3 +98,17 @@ fn share_is_rounded_to_neither_none_nor_all() {
     assert_eq!([0, 1, 99_999, 100_000].map(|part| format_share(part, 100_000)), ["0.0%", "0.1%", "99.9%", "100.0%"]);
     assert_eq!([0.001, 0.5, 0.999, 1.0 - 1e-12].map(|share| format_percentage(share, 0)), ["1%", "50%", "99%", "100%"]);
 }
+
+/// journal/bugs/abandoned-requests-appear-nowhere.md
+#[test]
+fn abandoned_requests_appear_with_their_wait_in_the_figures_and_the_rows() {
+    let mut counts = RequestCounts::default();
+    for wait_ms in [200, 15_000] {
+        counts.record_stage(xorcast_proto::RequestStage::Abandoned(std::time::Duration::from_millis(wait_ms)));
+    }
+    let page =
+        VenueView { cells: vec![CellView { counts, ..CellView::default() }], ..VenueView::default() }.render_page();
+    for text in ["Abandoned</dt><dd>2<small>waited 0.2 s; p99 15 s<", "2 abandoned", "0.2 s, 15 s"] {
+        assert!(page.contains(text), "{text}");
+    }
+}

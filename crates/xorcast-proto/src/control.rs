@@ -209,7 +209,7 @@ pub enum PhoneMessage {
         cell: CellId,
     },
     /// To every replica after a suspension of the phone, to test the connection.
-    #[n(30)]
+    #[n(40)]
     Echo {
         #[n(0)]
         id: u64,
@@ -365,7 +365,7 @@ pub enum CoordinatorMessage {
     #[n(27)]
     ContentsRetired(#[n(0)] Box<RetirementNotice>),
     /// Answers `Echo` at once.
-    #[n(35)]
+    #[n(40)]
     EchoReply {
         #[n(0)]
         id: u64,

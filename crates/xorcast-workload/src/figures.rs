@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use xorcast_proto::{CellId, SourceBytes};
+use xorcast_proto::{CellId, SourceBytes, get_quantile_index};
 
 use crate::check::RequestSummary;
 use crate::{Outcome, Workload};
@@ -21,6 +21,9 @@ pub struct Figures {
     /// Requests that are not abandoned.
     pub request_count: u64,
     pub abandoned_count: u64,
+    pub abandoned_wait_p50_s: f64,
+    pub abandoned_wait_p99_s: f64,
+    pub abandoned_wait_max_s: f64,
     pub served_count: u64,
     pub played_count: u64,
     pub refused_count: u64,
@@ -92,7 +95,12 @@ impl Figures {
         let started_count = startups.partition_point(|&startup_s| startup_s <= STARTUP_TARGET_S);
         let latencies = list_delays(summaries, Outcome::Completed, |summary| summary.record.finished_at_s);
         let refusal_delays = list_delays(summaries, Outcome::Refused, |summary| summary.record.decided_at_s);
+        let mut abandoned_waits = Vec::from_iter(summaries.iter().filter_map(|summary| summary.abandoned_wait_s));
+        abandoned_waits.sort_by(f64::total_cmp);
         Self {
+            abandoned_wait_p50_s: get_quantile(&abandoned_waits, 0.5),
+            abandoned_wait_p99_s: get_quantile(&abandoned_waits, 0.99),
+            abandoned_wait_max_s: get_quantile(&abandoned_waits, 1.0),
             request_count: counted.len() as u64,
             abandoned_count: (summaries.len() - counted.len()) as u64,
             served_count: served.len() as u64,
@@ -162,5 +170,5 @@ fn list_delays(
 }
 
 pub(crate) fn get_quantile(sorted_values: &[f64], quantile: f64) -> f64 {
-    sorted_values.get((quantile * sorted_values.len().saturating_sub(1) as f64) as usize).copied().unwrap_or(0.0)
+    sorted_values.get(get_quantile_index(quantile, sorted_values.len() as u64) as usize).copied().unwrap_or(0.0)
 }

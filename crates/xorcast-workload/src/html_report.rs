@@ -80,7 +80,7 @@ fn find_interval(intervals: &mut [Interval], time_s: f64) -> Option<&mut Interva
     intervals.get_mut(index).filter(|interval| interval.end_s - interval.duration_s <= time_s)
 }
 
-/// Counts a request as its phone would report it, unless the workload abandons it.
+/// Counts a request as its phone would report it. One that the workload abandons counts in no share.
 fn add_request(view: &mut VenueView, summary: &RequestSummary) {
     let record = summary.record;
     let convert_time = |time_s: f64| Duration::from_secs_f64(time_s.clamp(0.0, MAX_WAIT_S));
@@ -101,7 +101,8 @@ fn add_request(view: &mut VenueView, summary: &RequestSummary) {
         RequestCounts { refused_count, refusal_counts: reasons.into_iter().collect(), ..Default::default() };
     acceptance.into_iter().for_each(|stage| decision.record_stage(stage));
     let mut result = RequestCounts::default();
-    lateness.into_iter().chain(completion).for_each(|stage| result.record_stage(stage));
+    let abandonment = summary.abandoned_wait_s.map(|wait_s| RequestStage::Abandoned(convert_time(wait_s)));
+    lateness.into_iter().chain(completion).chain(abandonment).for_each(|stage| result.record_stage(stage));
     for (counts, time_s) in [(decision, record.decided_at_s), (result, record.finished_at_s)] {
         view.cells[summary.cell.0 as usize].counts.add_counts(&counts);
         view.clips[summary.clip].counts.add_counts(&counts);

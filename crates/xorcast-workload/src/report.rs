@@ -140,6 +140,14 @@ impl fmt::Display for Report {
                 format!("{served} served, {played} played, startup p99 {startup_s:.2} s"),
             ));
         }
+        if let count @ 1.. = figures.abandoned_count {
+            let waits = format_quantiles(
+                figures.abandoned_wait_p50_s,
+                figures.abandoned_wait_p99_s,
+                figures.abandoned_wait_max_s,
+            );
+            lines.push(("Wait before abandoning", format!("{waits} ({count} requests)")));
+        }
         if figures.seek_count > 0 {
             let waits = format_quantiles(figures.seek_p50_s, figures.seek_p99_s, figures.seek_max_s);
             lines.push(("Wait after a seek", format!("{waits} ({} seeks)", figures.seek_count)));

@@ -485,3 +485,16 @@ fn contradicting_records_are_reported() {
     assert_violation(promise, "publish_time_mismatch", |records| records.versions[2].published_at_s = Some(12.0));
     assert_violation(promise, "version_count_mismatch", |records| drop(records.versions.remove(1)));
 }
+
+/// journal/bugs/abandoned-requests-appear-nowhere.md
+#[test]
+fn abandoned_request_counts_with_the_time_that_its_fan_has_waited() {
+    // The request is open from 4 s to 5 s.
+    let first_bytes = PlaybackRecord { request_index: 2, time_s: 4.25, readable_bytes: 1500 };
+    for (playback, expected_s) in [(Vec::new(), 1.0), (vec![first_bytes], 0.25)] {
+        let overrides = vec!["clip_mbit_s=0.001".to_owned()];
+        let report = check_records(&Records { playback, overrides, ..build_valid_records() });
+        assert_eq!((report.figures.abandoned_count, report.figures.abandoned_wait_max_s), (1, expected_s));
+        assert!(report.to_string().contains(&format!("max {expected_s:.2} s (1 requests)")), "{report}");
+    }
+}

@@ -113,7 +113,7 @@ fn anonymize_report(
     };
     let stage_index: u8 = match &mut stage {
         RequestStage::Refused(_) | RequestStage::Accepted(_) => 0,
-        RequestStage::Late | RequestStage::Cancelled => 1,
+        RequestStage::Late | RequestStage::Cancelled | RequestStage::Abandoned(_) => 1,
         RequestStage::Completed(completion) => {
             // A phone can report any number.
             let max_clip_bytes = u64::from(MAX_SOURCE_PIECES) * config.parameters.geometry.piece_bytes();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use xorcast_proto::{CellId, ReplicaIndex, RequestCounts, Timestamp};
+use xorcast_proto::{CellId, DurationHistogram, ReplicaIndex, RequestCounts, Timestamp};
 
 use super::VenueState;
 use super::demand::Demand;
@@ -89,6 +89,13 @@ impl VenueState {
     pub fn list_cell_totals(&self, cell_count: u32) -> Vec<RequestCounts> {
         let by_cell = &self.totals.current_match.by_cell;
         (0..cell_count).map(|cell| by_cell.get(&CellId(cell)).cloned().unwrap_or_default()).collect()
+    }
+
+    /// Returns the waits of the current match's abandoned requests.
+    pub fn sum_abandoned_waits(&self) -> DurationHistogram {
+        let mut waits = DurationHistogram::default();
+        self.totals.current_match.by_cell.values().for_each(|counts| waits.add_histogram(&counts.abandoned_waits));
+        waits
     }
 
     /// Returns the current match's totals of each clip that has a request.

@@ -61,6 +61,7 @@ fn list_reports() -> Vec<AnonymousReport> {
         RequestStage::Accepted(rendition),
         RequestStage::Late,
         RequestStage::Cancelled,
+        RequestStage::Abandoned(wait),
         RequestStage::Completed(Completion { rendition, wait, startup: Some(wait / 2), source_bytes }),
     ];
     let create_report = |(report_tag, stage)| AnonymousReport {

@@ -165,6 +165,8 @@ impl MetricWriter<'_> {
         write_counters("delivered_bytes", "Bytes of completed requests", "source", &sources)?;
         let wait_limits_s = (1..=30).map(f64::from);
         self.write_histogram("request_wait_seconds", "Time from request to completion", &counts.waits, wait_limits_s)?;
+        let help = "Time that the fan of an abandoned request has waited for playback";
+        self.write_histogram("abandoned_wait_seconds", help, &counts.abandoned_waits, STARTUP_LIMITS_S)?;
         self.write_histogram("startup_seconds", "Time until playback can begin", &counts.startups, STARTUP_LIMITS_S)
     }
 

@@ -51,6 +51,9 @@ pub fn build_status(context: &Context) -> Status {
     if view.is_ready {
         problems.extend(super::origins::list_origin_problems(&state));
     }
+    let abandoned_waits = state.sum_abandoned_waits();
+    let [median_wait_s, tail_wait_s] =
+        [0.5, 0.99].map(|quantile| Some(abandoned_waits.get_quantile(quantile)?.as_secs_f64()));
     Status {
         replica: own_index,
         is_ready: view.is_ready,
@@ -72,6 +75,8 @@ pub fn build_status(context: &Context) -> Status {
         origin_versions: list_origin_versions(context),
         is_clock_wrong: context.clock_state.borrow().is_wrong(),
         is_commit_stalled: context.is_commit_stalled.load(Ordering::Relaxed),
+        abandoned_request_count: abandoned_waits.count_durations(),
+        abandoned_waits_s: median_wait_s.zip(tail_wait_s).map(Into::into),
         last_order_age_s: context.metrics.last_order_at.lock().elapsed().as_secs_f64(),
         oldest_request_age_s: (state.get_earliest_deadline())
             .map(|deadline| get_timestamp().seconds_since(deadline - context.config.venue.get_deadline())),

@@ -52,10 +52,15 @@ impl OpenRequest {
         )
     }
 
+    /// Returns how long a player has waited until `now`, at its start and in stalls.
+    fn measure_wait(&self, now: Timestamp) -> Duration {
+        let playable_time = if self.buffered_time >= INITIAL_BUFFER { self.buffered_time } else { Duration::ZERO };
+        self.startup.max((now - self.requested_at).saturating_sub(playable_time))
+    }
+
     /// Records that the first `stream_bytes` of the clip have become readable.
     fn extend_buffer(&mut self, now: Timestamp, stream_bytes: u64) {
-        let playable_time = if self.buffered_time >= INITIAL_BUFFER { self.buffered_time } else { Duration::ZERO };
-        self.startup = self.startup.max((now - self.requested_at).saturating_sub(playable_time));
+        self.startup = self.measure_wait(now);
         let Some((_, manifest)) = &self.acceptance else { return };
         let mut segments = manifest.payload.list_segments().into_iter().enumerate();
         let missing = segments.find(|(index, _)| manifest.payload.get_segment_range(*index).end > stream_bytes);
@@ -132,7 +137,9 @@ impl RequestReporter {
 
     pub fn record_cancellation(&mut self, now: Timestamp, serial: RequestSerial) {
         self.report_late_requests(now);
-        self.close_request(now, serial, RequestStage::Cancelled);
+        if let Some(request) = self.requests.iter().find(|request| request.serial == serial) {
+            self.close_request(now, serial, RequestStage::Abandoned(request.measure_wait(now)));
+        }
     }
 
     /// A request that is already late reports nothing further but its completion.

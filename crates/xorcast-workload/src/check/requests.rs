@@ -36,6 +36,8 @@ pub(crate) struct RequestSummary<'a> {
     abandoned_at_s: Option<f64>,
     /// Present exactly if the request was played.
     pub startup_s: Option<f64>,
+    /// If `is_abandoned`, how long the fan had waited for playback to begin or to continue.
+    pub abandoned_wait_s: Option<f64>,
 }
 
 impl RequestSummary<'_> {
@@ -96,9 +98,17 @@ pub(super) fn check_requests<'a>(
             extended_deadline_s,
             abandoned_at_s,
             startup_s: None,
+            abandoned_wait_s: None,
         };
         let versions = versions.get(&(clip, record.rendition)).map_or(&[][..], Vec::as_slice);
         let progress = progress.get(&index).map_or(&[][..], Vec::as_slice);
+        summary.abandoned_wait_s = abandoned_at_s.filter(|_| is_abandoned).map(|left_s| {
+            let end_s = record.finished_at_s.map_or(left_s, |finish_s| finish_s.min(left_s));
+            let mut rows = Vec::from_iter(progress.iter().copied().take_while(|&(time_s, _)| time_s <= end_s));
+            let size_bytes = workload.get_rendition_size(clip, record.rendition);
+            rows.push((end_s, size_bytes));
+            compute_playback_start_s(&rows, end_s, size_bytes, workload.clips[clip].duration_s) - start_s
+        });
         let late_count = findings.count_violations(Deadline);
         summary.startup_s = check_request(workload, &summary, versions, progress, findings);
         if findings.count_violations(Deadline) > late_count {

@@ -123,13 +123,18 @@ fn format_summary(status: &Status) -> String {
     let (phase, peering) = (status.phase.as_str(), if status.is_peering_enabled { "on" } else { "off" });
     let (origin_count, alive_count) =
         (status.origins.len(), status.origins.iter().filter(|origin| origin.is_alive).count());
+    let abandoned_count = status.abandoned_request_count;
+    let format_waits =
+        |[median_s, tail_s]: [f64; 2]| format!(", after waiting {median_s:.2} s (p50), {tail_s:.2} s (p99)");
+    let abandoned_waits = status.abandoned_waits_s.map(format_waits).unwrap_or_default();
     format!(
         "Phase:            {phase}\n\
          Peering:          {peering}\n\
          Origins:          {alive_count} of {origin_count} running\n\
          Clips:            {clip_count}\n\
          Enrolled phones:  {enrolled_phone_count}\n\
-         Open requests:    {open_request_count}\n\n"
+         Open requests:    {open_request_count}\n\
+         Abandoned:        {abandoned_count}{abandoned_waits}\n\n"
     )
 }
 

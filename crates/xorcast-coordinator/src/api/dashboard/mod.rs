@@ -17,7 +17,7 @@ use xorcast_dashboard::{VenueView, format_count, get_content_security_policy};
 use self::alerts::list_alerts;
 use self::sampler::collect_own_statistics;
 pub use self::sampler::{STATISTICS_PATH, sample_cluster};
-use self::service_alerts::{find_readiness_alert, find_refusal_alert};
+use self::service_alerts::{find_abandonment_alert, find_readiness_alert, find_refusal_alert};
 use self::view::{
     describe_cells, describe_clips, describe_origins, describe_placement, describe_readiness, describe_replicas,
 };
@@ -71,6 +71,7 @@ pub async fn get_page(State(context): ContextState) -> Response {
     let intervals = observations.history.list_intervals();
     let mut alerts = list_alerts(&status, &observations, &cells);
     alerts.extend(find_refusal_alert(&cells, &intervals));
+    alerts.extend(find_abandonment_alert(&cells));
     alerts.extend(find_readiness_alert(&status, readiness.as_ref().and_then(Option::as_deref)));
     let view = VenueView {
         title: "Live dashboard".to_owned(),

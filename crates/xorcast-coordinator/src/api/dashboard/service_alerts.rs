@@ -1,8 +1,10 @@
-//! Alerts about what fans get although no server has failed: refusals, and cells that are not ready.
+//! Alerts about what fans get although no server has failed: refusals, abandoned requests, and cells that are not ready.
+
+use std::time::Duration;
 
 use xorcast_api::{Readiness, Status};
 use xorcast_dashboard::Severity::{Critical, Warning};
-use xorcast_dashboard::{Alert, CellView, Interval, RequestCounts, format_share};
+use xorcast_dashboard::{Alert, CellView, Interval, RequestCounts, format_count, format_share};
 use xorcast_proto::RefusalReason;
 
 use super::alerts::format_cells;
@@ -13,6 +15,9 @@ const RECENT_TIME_S: f64 = 30.0;
 const MIN_RECENT_COUNT: u64 = 20;
 const WARNING_PERCENT: u64 = 10;
 const CRITICAL_PERCENT: u64 = 50;
+/// A fan who leaves after a shorter wait has probably swiped on.
+const MIN_LONG_WAIT: Duration = Duration::from_secs(3);
+const LONG_WAIT_PERCENT: u64 = 1;
 
 /// Reports the recent refusals if they are frequent, and otherwise those of the whole match.
 pub fn find_refusal_alert(cells: &[CellView], intervals: &[Interval]) -> Option<Alert> {
@@ -36,6 +41,19 @@ pub fn find_refusal_alert(cells: &[CellView], intervals: &[Interval]) -> Option<
     let share = format_share(counts.refused_count, request_count);
     let summary = format!("Refused in {period}: {share} of the requests, mostly because {reason}");
     Some(Alert::new(if is_critical { Critical } else { Warning }, summary, get_refusal_remedy(reason)))
+}
+
+/// Reports the fans who have left after a long wait. No share of the page includes their requests.
+pub fn find_abandonment_alert(cells: &[CellView]) -> Option<Alert> {
+    let totals = RequestCounts::sum_counts(cells.iter().map(|cell| &cell.counts));
+    let long_waits = totals.abandoned_waits.list_buckets().filter(|&(wait, _)| wait > MIN_LONG_WAIT);
+    let count: u64 = long_waits.map(|(_, count)| count).sum();
+    let summary =
+        format!("Requests abandoned after a wait of over {} s: {}", MIN_LONG_WAIT.as_secs(), format_count(count));
+    let remedy =
+        "Playback starts late or stalls. Check the radios of the cells with abandoned requests, and the origins.";
+    (count > 0 && 100 * count >= LONG_WAIT_PERCENT * totals.accepted_count)
+        .then(|| Alert::new(Warning, summary, remedy))
 }
 
 fn get_refusal_remedy(reason: RefusalReason) -> &'static str {
@@ -96,5 +114,14 @@ mod tests {
         assert_eq!(find_alert([1000, 50], [5, 5]), None);
         assert_eq!(find_alert([10_000, 0], [46, 54]), Some((true, "Refused in the last 30 s: 54.0%".to_owned())));
         assert_eq!(find_alert([46, 54], [0, 0]), Some((false, "Refused in this match: 54.0%".to_owned())));
+    }
+
+    #[test]
+    fn only_frequent_long_waits_of_abandoned_requests_raise_an_alert() {
+        for (accepted_count, wait_s, is_expected) in [(3, 15, true), (3, 1, false), (1000, 15, false)] {
+            let mut counts = RequestCounts { accepted_count, ..RequestCounts::default() };
+            counts.record_stage(xorcast_proto::RequestStage::Abandoned(Duration::from_secs(wait_s)));
+            assert_eq!(find_abandonment_alert(&[CellView { counts, ..CellView::default() }]).is_some(), is_expected);
+        }
     }
 }

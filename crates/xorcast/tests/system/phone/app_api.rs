@@ -136,6 +136,25 @@ async fn phone_connects_only_to_the_replicas_of_its_current_cell() -> Result<()>
     Ok(())
 }
 
+/// journal/bugs/abandoned-requests-appear-nowhere.md
+#[tokio::test]
+async fn status_counts_an_abandoned_request_with_its_wait() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let mut cluster = start_cluster(1).await?;
+    let phone = Phone::start(build_options(&cluster, 0)).await?;
+    wait_for_status(&phone, |status| status.connected_replica_count == 3).await?;
+    cluster.pause_node(xorcast_harness::NodeId::Origin(0));
+    let request = phone.request_clip("0");
+    request.wait_for_acceptance().await?;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    request.cancel();
+    xorcast_harness::wait_until("the report", TIMEOUT, async || {
+        let status = cluster.operator.api.get_replica_status(xorcast_proto::ReplicaIndex(0)).await?;
+        Ok(status.abandoned_request_count == 1 && status.abandoned_waits_s >= Some([1.0; 2]))
+    })
+    .await
+}
+
 #[tokio::test]
 async fn revoked_token_ends_accepted_and_new_requests() -> Result<()> {
     let _permit = acquire_cluster_permit().await;
