@@ -25,6 +25,13 @@ pub struct Capacity {
     pub occupancy: f64,
 }
 
+impl Capacity {
+    /// Retries can wait, and take every capacity that they are offered. They leave the reserve to first attempts.
+    pub fn has_room_for_retry(self) -> bool {
+        self.occupancy <= MIN_OCCUPANCY
+    }
+}
+
 /// Returns infinity if the cell has room for every forecast request. Those are expected to resemble the `recent` ones.
 /// `efficiency` is the measured multiple of the capacity's rate by which the backlog falls.
 pub fn compute_price(recent: &ArrivalCounts, forecast: &ArrivalForecast, capacity: Capacity, efficiency: f64) -> f64 {

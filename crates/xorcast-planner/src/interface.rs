@@ -63,6 +63,8 @@ pub struct RequestSpec {
     pub intact_pieces: Option<PieceSet>,
     /// For a resumed request, the value of [`Activation::has_peering`].
     pub has_peering: bool,
+    /// The phone has just been refused the same clip, so the arrivals already count its fan.
+    pub is_retry: bool,
 }
 
 impl RequestSpec {
@@ -84,6 +86,7 @@ impl RequestSpec {
             deadline,
             intact_pieces: None,
             has_peering: false,
+            is_retry: false,
         }
     }
 

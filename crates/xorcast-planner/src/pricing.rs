@@ -77,18 +77,25 @@ impl Pricing {
         }
     }
 
-    /// Counts a request for an original. Unless it costs more than the price, returns the share of the venue's recent
-    /// requests that were cheaper. `capacity` is `None` without a bus.
+    /// Counts a request for an original, unless it `is_retry`. If it is worth its airtime, returns the share of the
+    /// venue's recent requests that were cheaper. `capacity` is `None` without a bus.
     pub fn check_price(
         &mut self,
         now: Timestamp,
         (history, forecast): (&ArrivalHistory, &ArrivalForecast),
         capacity: Option<Capacity>,
         Estimate { cost, work, low_work }: Estimate,
+        is_retry: bool,
     ) -> Option<f64> {
         let cost = (cost - low_work).max(0.0);
-        self.totals.get_or_insert_with(|| history.get_totals(self.cell)).add_request(cost, work - low_work, low_work);
-        self.unreported_second.get_or_insert(get_second(now));
+        if !is_retry {
+            self.totals.get_or_insert_with(|| history.get_totals(self.cell)).add_request(
+                cost,
+                work - low_work,
+                low_work,
+            );
+            self.unreported_second.get_or_insert(get_second(now));
+        }
         let price = capacity.map_or(f64::INFINITY, |capacity| {
             let efficiency = self.measure_efficiency(now, capacity);
             compute_price(history.get_recent(), forecast, capacity, efficiency)
@@ -98,7 +105,8 @@ impl Pricing {
             self.refused_count.add_amount(now, 1.0 - history.get_recent().get_cost_quantile(price));
         }
         let quantile = history.get_recent().get_cost_quantile(cost);
-        (cost <= price && quantile <= 1.0 - self.shed_share).then_some(quantile)
+        let has_room = !is_retry || capacity.is_none_or(Capacity::has_room_for_retry);
+        (has_room && cost <= price && quantile <= 1.0 - self.shed_share).then_some(quantile)
     }
 
     /// Returns the share of a typical mix of requests that the cell's recent prices refuse.

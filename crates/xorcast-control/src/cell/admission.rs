@@ -67,11 +67,19 @@ impl OpenRequests {
         if age >= COMMIT_TIMEOUT {
             return self.refuse_with_jitter(context, id, RefusalReason::Unavailable);
         }
+        let key = (id.phone, clip_id, allows_low_rendition);
+        if self.planner.is_busy()
+            && let Some(retry_after) = self.retries.defer_early_retry(context.now, &key)
+        {
+            return self.refuse_request(context, id, Refusal { reason: RefusalReason::Overloaded, retry_after });
+        }
+        let (is_retry, clip_id) = (self.retries.take_refusal(&key), key.1);
         let requested_at = context.now - (age + context.shared.config.parameters.control_rtt() / 2);
         let acknowledge_at = context.now + PROGRESS_INTERVAL;
         let request = PendingRequest {
             clip_id,
             allows_low_rendition,
+            is_retry,
             intact_pieces,
             requested_at,
             acknowledge_at,
@@ -126,6 +134,7 @@ impl OpenRequests {
             RequestSpec {
                 low_piece_count: low_rendition.map(|low| low.manifest.payload.source_piece_count),
                 intact_pieces: intact.map(|intact| intact.pieces.clone()),
+                is_retry: request.is_retry,
                 ..build_request_spec(id, version, deadline)
             }
         });
@@ -263,10 +272,15 @@ impl OpenRequests {
     }
 
     fn refuse_request(&mut self, context: &mut Context, id: RequestId, Refusal { reason, retry_after }: Refusal) {
-        let proposal = self.pending_requests.remove(&id).and_then(|request| request.proposal);
-        if proposal.is_some_and(|proposal| proposal.version.is_some()) {
-            self.planner.close_request(id);
-            self.refused_requests.insert_request(id);
+        if let Some(PendingRequest { clip_id, allows_low_rendition, proposal, .. }) = self.pending_requests.remove(&id)
+        {
+            if proposal.is_some_and(|proposal| proposal.version.is_some()) {
+                self.planner.close_request(id);
+                self.refused_requests.insert_request(id);
+            }
+            if reason == RefusalReason::Overloaded {
+                self.retries.record_refusal(context.now, (id.phone, clip_id, allows_low_rendition), retry_after);
+            }
         }
         context.shared.counters.refused_count += 1;
         context.shared.counters.overloaded_count += u64::from(reason == RefusalReason::Overloaded);

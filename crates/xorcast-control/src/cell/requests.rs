@@ -10,6 +10,7 @@ use xorcast_proto::{Accepted, IntactPieces, PhoneId, RequestId, RequestSerial, T
 
 use super::closes::CloseQueue;
 use super::context::Context;
+use super::retries::Retries;
 use crate::{ClipVersion, Command};
 
 /// A planner serves a late request until this long after its deadline.
@@ -20,6 +21,7 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) struct PendingRequest {
     pub(super) clip_id: String,
     pub(super) allows_low_rendition: bool,
+    pub(super) is_retry: bool,
     pub(super) intact_pieces: Option<Box<IntactPieces>>,
     /// The time of the fan's request.
     pub(super) requested_at: Timestamp,
@@ -66,6 +68,7 @@ pub(super) struct OpenRequests {
     pub(super) refused_requests: CloseQueue,
     /// For each phone that has recently made a request, when its rate limit allows a full burst again.
     pub(super) rate_limits: FxHashMap<PhoneId, Timestamp>,
+    pub(super) retries: Retries,
 }
 
 /// Returns the range of all request IDs of `phone`.
@@ -82,6 +85,7 @@ impl OpenRequests {
             resumption_counts: FxHashMap::default(),
             refused_requests: CloseQueue::default(),
             rate_limits: FxHashMap::default(),
+            retries: Retries::default(),
         }
     }
 
@@ -104,6 +108,7 @@ impl OpenRequests {
     pub(super) fn remove_expired(&mut self, context: &Context) {
         let now = context.now;
         self.rate_limits.retain(|_, refilled_at| now < *refilled_at);
+        self.retries.remove_expired(now);
         self.resumption_counts.retain(|_, count| now <= count.expires_at);
         let is_abandoned = |_: &RequestId, request: &mut ActiveRequest| {
             let deadline = request.accepted.acceptance.payload.deadline;

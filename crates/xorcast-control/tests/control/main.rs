@@ -21,6 +21,7 @@ mod renditions;
 mod reopening;
 mod requests;
 mod restoration;
+mod retries;
 mod silent_phones;
 mod stored_format;
 mod suspensions;

@@ -189,6 +189,12 @@ impl Planner {
         }
     }
 
+    /// Returns whether requests compete for the bus or for the origin.
+    pub fn is_busy(&self) -> bool {
+        !self.cell.queue.is_empty()
+            && (self.backlog_share > PACING_BACKLOG_SHARE || self.admission.get_origin_load() != OriginLoad::Slack)
+    }
+
     /// Reserves capacity for a request of a known phone while its admission commits.
     /// The commit must also enter the returned booking, if any, in the origin ledger.
     pub fn admit_request(

@@ -272,6 +272,7 @@ impl MockCell {
         let deadline = self.now + self.parameters.get_deadline();
         let whole = Segment { source_piece_count: self.source_piece_count, start_time: Duration::ZERO };
         let spec = RequestSpec {
+            is_retry: false,
             id,
             content,
             encoding_hash: [0; 32],
