@@ -1,6 +1,7 @@
 //! The placement state machine against a model of its disk, its network and the coordinator.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use xorcast_placement::{count_cache_bytes, list_pieces};
 use xorcast_proto::{
     Assignment, AssignmentEntry, CellId, ContentId, CoordinatorMessage, FillCommand, FillGrant, FillReport,
     FrameHeader, Geometry, Holding, Layout, PhoneId, PhoneMessage, PieceIndex, ReplicaIndex, Role, RoundTag, Signed,
-    SubsetFamily, Term, Timestamp,
+    SubsetFamily, Term, Timestamp, timing,
 };
 use xorcast_radio_core::RadioEvent;
 
@@ -26,7 +27,12 @@ fn create_buffer(_: u64) -> std::io::Result<Arc<dyn Buffer>> {
 fn build_entry(content: ContentId, piece_count: u32) -> AssignmentEntry {
     let family = SubsetFamily::Balanced { role_count: 10 };
     let layout = Layout { content, source_piece_count: 8000, placed_piece_count: 10_000, family };
-    AssignmentEntry { layout, encoding_hash: [0; 32], piece_count }
+    AssignmentEntry { layout, encoding_hash: [0; 32], piece_count, min_piece_count: piece_count.div_ceil(2) }
+}
+
+/// Returns the quota that exactly holds prefixes of `lengths`.
+fn count_quota_bytes(lengths: &[u32]) -> u64 {
+    count_cache_bytes(PIECE_BYTES, &Vec::from_iter(lengths.iter().map(|&length| build_entry(ContentId(0), length))))
 }
 
 fn list_prefix(content: ContentId, length: u32) -> Vec<PieceIndex> {
@@ -54,6 +60,14 @@ struct Model {
     is_live: bool,
     record: BTreeMap<ContentId, Holding>,
     recorded_sequence: u64,
+    /// The committed withdrawal.
+    withdrawn: Vec<(ContentId, u32)>,
+    /// An accepted request counts on the withdrawn pieces.
+    has_open_request: bool,
+    /// What the coordinator's assignments list as retired.
+    retired: Vec<Range<ContentId>>,
+    /// The last [`PlacementOutput::Retire`].
+    announced_retired: Vec<Range<ContentId>>,
 }
 
 impl Model {
@@ -82,6 +96,10 @@ impl Model {
             is_live: false,
             record: BTreeMap::new(),
             recorded_sequence: 0,
+            withdrawn: Vec::new(),
+            has_open_request: false,
+            retired: Vec::new(),
+            announced_retired: Vec::new(),
         };
         model.restart_phone();
         model
@@ -101,6 +119,15 @@ impl Model {
         (0..3).for_each(|index| self.placement.set_replica_connected(ReplicaIndex(index), true));
         self.download = None;
         self.responses.clear();
+    }
+
+    /// Returns a phone that has filled `assigned`, which exactly fits its quota.
+    fn create_full(assigned: &[(u32, u32)]) -> Self {
+        let mut model = Self::new(assigned, 1.0);
+        model.config.quota_bytes = count_quota_bytes(&Vec::from_iter(assigned.iter().map(|&(_, length)| length)));
+        model.restart_phone();
+        model.complete_fill();
+        model
     }
 
     fn change_allocation(&mut self, assigned: &[(u32, u32)]) {
@@ -127,6 +154,7 @@ impl Model {
                     lengths.into_iter().for_each(|(content, length)| self.evict_pieces(content, length))
                 }
                 PlacementOutput::Recorded { sequence, .. } => assert!(sequence <= self.recorded_sequence),
+                PlacementOutput::Retire(ranges) => self.announced_retired = ranges,
                 PlacementOutput::Store(..) | PlacementOutput::Radio(_) => panic!("the phone has no radio link"),
             }
         }
@@ -172,6 +200,17 @@ impl Model {
                 }
                 CoordinatorMessage::PlacementRecorded { sequence }
             }
+            PhoneMessage::WithdrawPieces { serial, lengths, age: Some(age) } if lengths == self.withdrawn => {
+                assert!(age >= timing::COMMIT_TIMEOUT);
+                if self.has_open_request {
+                    return;
+                }
+                CoordinatorMessage::EvictionPermitted { serial }
+            }
+            PhoneMessage::WithdrawPieces { serial, lengths, .. } => {
+                self.withdrawn = lengths;
+                CoordinatorMessage::WithdrawalRecorded { serial }
+            }
             PhoneMessage::RefreshAssignment { options, .. } if self.is_live => {
                 let mut assignment = self.build_assignment(options.serial);
                 assignment.omit_old_entries();
@@ -189,7 +228,7 @@ impl Model {
         let payload = FillGrant { phone: PhoneId(1), byte_count: u64::MAX, expires_at: Timestamp(u64::MAX) };
         Assignment {
             kept_lengths: Vec::new(),
-            retired_contents: Vec::new(),
+            retired_contents: self.retired.clone(),
             enrolment_serial,
             role: ROLE,
             first_live_content: self.is_live.then_some(ContentId(3)),
@@ -259,14 +298,22 @@ impl Model {
 fn record_never_exceeds_the_cache_under_loss_reordering_and_restarts() {
     for seed in 0..2000 {
         let (mut model, mut random) = (Model::new(&[(1, 20), (2, 10)], 1.0), fastrand::Rng::with_seed(seed));
+        // Every allocation fits, but not beside the surplus of the others.
+        model.config.quota_bytes = count_quota_bytes(&[29; 3]);
+        model.restart_phone();
         for _ in 0..300 {
             model.inject_random_event(&mut random);
             for (content, holding) in &model.record {
                 assert!(Some(&holding.prefix_length) <= model.stored.get(content), "seed {seed}");
             }
+            let stored_bytes = count_quota_bytes(&Vec::from_iter(model.stored.values().copied()));
+            assert!(stored_bytes <= model.config.quota_bytes, "seed {seed}");
         }
         model.complete_fill();
-        assert_eq!(model.stored, model.assigned, "seed {seed}");
+        assert!(
+            model.assigned.iter().all(|(content, length)| model.stored.get(content) >= Some(length)),
+            "seed {seed}"
+        );
         assert!(
             model.damaged.iter().all(|(content, piece)| model.record[content].retracted.contains(piece)),
             "seed {seed}"
@@ -385,9 +432,9 @@ fn lower_revision_takes_effect_only_after_a_commit() {
     while model.run_step() {
         let needs_commit = |(_, request): &(_, PhoneMessage)| matches!(request, PhoneMessage::Enrol { options, .. } | PhoneMessage::RefreshAssignment { options, .. } if options.needs_commit);
         has_requested_commit |= model.requests.iter().any(needs_commit);
-        assert!(has_requested_commit || model.stored.len() == 2);
+        assert!(has_requested_commit || model.placement.get_progress().revision == 2);
     }
-    assert_eq!(model.stored, model.assigned);
+    assert_eq!((model.placement.get_progress().revision, model.stored.len()), (1, 2));
 }
 
 #[test]
@@ -468,7 +515,7 @@ fn top_up_evicts_only_when_the_phone_needs_the_space() {
     while model.run_step() {
         assert!(model.stored.values().sum::<u32>() <= 81, "{:?}", model.stored);
     }
-    assert_eq!(model.stored, model.assigned);
+    assert_eq!(model.stored, build_lengths(&[(1, 20), (2, 31), (3, 30)]));
 }
 
 #[test]
@@ -485,25 +532,23 @@ fn finished_fill_ignores_the_rounding_of_a_top_up() {
 #[test]
 fn finished_fill_stores_an_earlier_clip_that_it_lacks_and_ignores_the_rounding_of_others() {
     for stored in [&[(1, 6000)][..], &[(1, 6000), (2, 10)]] {
-        let mut model = Model::new(stored, 1.0);
-        model.complete_fill();
+        let mut model = Model::create_full(&[stored, &[(0, 100)]].concat());
         model.is_live = true;
-        model.change_allocation(&[(1, 6001), (2, 30)]);
+        model.change_allocation(&[(0, 50), (1, 6001), (2, 30)]);
         model.complete_fill();
-        assert_eq!(model.stored, build_lengths(&[(1, 6000), (2, 30)]));
+        assert_eq!((model.stored[&ContentId(1)], model.stored[&ContentId(2)]), (6000, 30));
     }
 }
 
 /// journal/bugs/unplaced-clip-at-kickoff.md
 #[test]
-#[should_panic(expected = "known bug: an entry of one piece counts as rounding")]
 fn finished_fill_stores_an_earlier_clip_with_one_piece_per_phone() {
     let mut model = Model::new(&[(1, 6000)], 1.0);
     model.complete_fill();
     model.is_live = true;
     model.change_allocation(&[(1, 6000), (2, 1)]);
     model.complete_fill();
-    assert!(model.stored.contains_key(&ContentId(2)), "known bug: an entry of one piece counts as rounding");
+    assert!(model.stored.contains_key(&ContentId(2)));
 }
 
 #[test]
@@ -556,8 +601,8 @@ fn answer_that_a_larger_quota_has_outdated_evicts_nothing() {
 
 #[test]
 fn fill_that_a_match_has_stopped_continues_after_it_without_a_new_allocation() {
-    let mut model = Model::new(&[(1, 1000)], 1.0);
-    (model.stored, model.is_live) = (build_lengths(&[(1, 995)]), true);
+    let mut model = Model::create_full(&[(1, 1000), (2, 10)]);
+    (model.stored, model.is_live, model.downloaded_count) = (build_lengths(&[(1, 995), (2, 15)]), true, 0);
     model.restart_phone();
     model.complete_fill();
     assert_eq!(model.downloaded_count, 0);
@@ -715,4 +760,99 @@ fn every_demand_names_the_excluded_senders() {
         assert!(model.requests.contains(&(ReplicaIndex(1), demand)), "demand {demand_index}: {:?}", model.requests);
         model.now += Duration::from_secs(40);
     }
+}
+
+/// journal/bugs/restore-evicts-refilled-pieces.md
+#[test]
+fn smaller_assignment_evicts_nothing_while_the_cache_fits_the_quota() {
+    let mut model = Model::create_full(&[(1, 20), (2, 60)]);
+    let expected = model.stored.clone();
+    model.change_allocation(&[(1, 10)]);
+    model.complete_fill();
+    assert_eq!(model.stored, expected);
+}
+
+#[test]
+fn phone_evicts_only_the_space_that_it_needs_and_the_lowest_priority_first() {
+    let mut model = Model::create_full(&[(1, 100), (2, 20), (3, 10), (4, 10)]);
+    model.change_allocation(&[(1, 80), (2, 5), (4, 22)]);
+    model.complete_fill();
+    assert_eq!(model.stored, build_lengths(&[(1, 100), (2, 18), (4, 22)]));
+}
+
+#[test]
+fn clip_below_its_minimum_is_filled_first() {
+    let mut model = Model::new(&[(1, 20)], 1.0);
+    model.complete_fill();
+    model.change_allocation(&[(1, 30), (2, 10)]);
+    while model.download.is_none() {
+        model.run_step();
+    }
+    model.finish_download(10, false);
+    assert_eq!(model.stored, build_lengths(&[(1, 20), (2, 10)]));
+}
+
+#[test]
+fn live_match_evicts_only_for_new_clips_and_for_clips_below_their_minimum() {
+    let mut model = Model::create_full(&[(0, 100), (1, 20), (2, 4)]);
+    model.is_live = true;
+    model.change_allocation(&[(0, 50), (1, 30), (2, 10), (3, 10)]);
+    model.complete_fill();
+    assert_eq!(model.stored, build_lengths(&[(0, 83), (1, 20), (2, 10), (3, 10)]));
+}
+
+impl Model {
+    /// Returns a full phone that needs the space of 30 pieces, on which an accepted request counts.
+    fn start_withdrawal() -> Self {
+        let mut model = Self::create_full(&[(1, 20), (2, 60)]);
+        model.has_open_request = true;
+        model.change_allocation(&[(1, 50), (2, 30)]);
+        (0..40).for_each(|_| assert!(model.run_step()));
+        assert_eq!(model.withdrawn, [(ContentId(2), 30)]);
+        model
+    }
+}
+
+/// journal/bugs/eviction-after-admission.md
+#[test]
+fn withdrawn_pieces_stay_stored_and_recorded_until_their_eviction_is_permitted() {
+    let mut model = Model::start_withdrawal();
+    assert_eq!((model.stored[&ContentId(2)], model.record[&ContentId(2)].prefix_length), (60, 60));
+    // The wait delays no report.
+    model.damage_piece(ContentId(1), 0);
+    (0..10).for_each(|_| assert!(model.run_step()));
+    assert_eq!((model.record[&ContentId(1)].retracted.len(), model.stored[&ContentId(2)]), (1, 60));
+    model.has_open_request = false;
+    model.complete_fill();
+    assert_eq!(model.stored, model.assigned);
+}
+
+#[test]
+fn withdrawal_is_cancelled_when_its_pieces_are_assigned_again() {
+    let mut model = Model::start_withdrawal();
+    model.change_allocation(&[(1, 20), (2, 60)]);
+    model.complete_fill();
+    assert_eq!((&model.stored, model.withdrawn, model.downloaded_count), (&model.assigned, Vec::new(), 80));
+}
+
+#[test]
+fn lagging_replica_undoes_no_retirement() {
+    let mut model = Model::new(&[(1, 20), (2, 10)], 1.0);
+    model.complete_fill();
+    let retired_contents = vec![ContentId(0)..ContentId(1), ContentId(2)..ContentId(3)];
+    for (retired_contents, revision) in [(&retired_contents[..], 1), (&[], 0), (&retired_contents[..1], 1)] {
+        let (retired_contents, max_delay) = (retired_contents.to_vec(), Duration::ZERO);
+        let notice = Box::new(xorcast_proto::RetirementNotice { retired_contents, revision, max_delay });
+        model.placement.handle_message(model.now, ReplicaIndex(0), CoordinatorMessage::ContentsRetired(notice));
+        model.complete_fill();
+    }
+    // This assignment has the current revision, and lacks the takedown.
+    model.placement.request_assignment(model.now);
+    model.complete_fill();
+    assert_eq!((&model.announced_retired, &model.stored), (&retired_contents, &build_lengths(&[(1, 20)])));
+
+    model.retired = retired_contents[..1].to_vec();
+    model.change_allocation(&[(1, 20), (2, 10)]);
+    model.complete_fill();
+    assert_eq!((model.announced_retired, model.stored), (model.retired, model.assigned));
 }

@@ -18,7 +18,12 @@ const PIECE_BYTES: usize = 8;
 fn build_entry(content: u32, piece_count: u32) -> AssignmentEntry {
     let family = SubsetFamily::Balanced { role_count: 100 };
     let layout = Layout { content: ContentId(content), source_piece_count: 2240, placed_piece_count: 2800, family };
-    AssignmentEntry { layout, encoding_hash: blake3::hash(&content.to_le_bytes()).into(), piece_count }
+    AssignmentEntry {
+        layout,
+        encoding_hash: blake3::hash(&content.to_le_bytes()).into(),
+        piece_count,
+        min_piece_count: 0,
+    }
 }
 
 fn list_terms(content: u32, positions: Range<u32>) -> Vec<Term> {
@@ -198,7 +203,12 @@ fn format_is_pinned_and_another_version_is_refused_unchanged() {
     let layout = Layout { content: ContentId(9), source_piece_count: 1, placed_piece_count: 1, family };
     let cache = open_cache(directory.path());
     cache
-        .store_pieces(ROLE, &AssignmentEntry { layout, encoding_hash: [b'h'; 32], piece_count: 1 }, 0, b"01234567")
+        .store_pieces(
+            ROLE,
+            &AssignmentEntry { layout, encoding_hash: [b'h'; 32], piece_count: 1, min_piece_count: 0 },
+            0,
+            b"01234567",
+        )
         .unwrap();
     cache.commit().unwrap();
     let read_file = |name| fs::read(directory.path().join(name)).unwrap();

@@ -34,7 +34,7 @@ async fn retirement_notice_does_not_wait_for_a_stalled_download() {
         role: Role(0),
         revision: 1,
         report_sequence: 0,
-        entries: vec![AssignmentEntry { layout, encoding_hash: [0; 32], piece_count: 10 }],
+        entries: vec![AssignmentEntry { layout, encoding_hash: [0; 32], piece_count: 10, min_piece_count: 0 }],
         kept_lengths: Vec::new(),
         retired_contents: Vec::new(),
         fill_grant: None,

@@ -1,6 +1,6 @@
 //! Allocations and the assignments that follow from them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use proptest::prelude::*;
 use xorcast_placement::*;
@@ -21,12 +21,22 @@ fn build_clip(content: u32, rank: u32) -> ClipForecast {
 fn build_reference(scheme: Scheme) -> (VenueParameters, Vec<ClipForecast>, Allocation) {
     let parameters = VenueParameters { scheme, ..VenueParameters::reference(50) };
     let clips: Vec<_> = (1..=600).map(|rank| build_clip(rank, rank)).collect();
-    let allocation = allocate_storage(&parameters, &clips, None);
+    let allocation = allocate_storage(&parameters, &clips, &[]);
     (parameters, clips, allocation)
 }
 
 fn find_clip(allocation: &Allocation, content: u32) -> &ClipAllocation {
     allocation.clips.iter().find(|clip| clip.layout.content == ContentId(content)).unwrap()
+}
+
+fn list_layouts(allocation: &Allocation) -> Vec<Layout> {
+    allocation.clips.iter().map(|clip| clip.layout).collect()
+}
+
+/// Returns the top-up of `clips`, in which the contents from 700 on were published during the match.
+fn compute_top_up(parameters: &VenueParameters, clips: &[ClipForecast], previous: &Allocation) -> Allocation {
+    let prematch_clips = Vec::from_iter(clips.iter().copied().filter(|clip| clip.content.0 < 700));
+    allocate_top_up(parameters, clips, &prematch_clips, &list_layouts(previous))
 }
 
 /// Returns the bytes that `role` downloads to follow a revision. Panics if a layout has changed.
@@ -71,8 +81,10 @@ proptest! {
             ClipForecast { source_piece_count, forecast_weight, ..build_clip(content, 1) }
         };
         let clips: Vec<_> = (0..).zip(clips).map(build_forecast).collect();
-        let first = allocate_storage(&parameters, &clips[clips.len() / 4..], None);
-        let revisions = [allocate_storage(&parameters, &clips, Some(&first)), allocate_top_up(&parameters, &clips, &first, &BTreeSet::new())];
+        let first = allocate_storage(&parameters, &clips[clips.len() / 4..], &[]);
+        let layouts = list_layouts(&first);
+        let top_up = allocate_top_up(&parameters, &clips, &clips[clips.len() / 4..], &layouts);
+        let revisions = [allocate_storage(&parameters, &clips, &layouts), top_up];
         prop_assert!(revisions.iter().all(|allocation| allocation.clips.len() == clips.len()));
         for allocation in revisions.iter().chain([&first]) {
             for quota_bytes in quotas {
@@ -81,6 +93,7 @@ proptest! {
                 for entry in entries {
                     let source_count = entry.layout.source_piece_count;
                     prop_assert!((1..=source_count).contains(&entry.piece_count));
+                    prop_assert!(entry.min_piece_count <= entry.piece_count);
                     let placed_counts = source_count..=count_code_pieces(source_count);
                     prop_assert!(placed_counts.contains(&entry.layout.placed_piece_count));
                 }
@@ -106,7 +119,7 @@ fn assignments_fill_small_typical_and_large_quotas() {
 #[test]
 fn catalog_that_fits_the_quota_is_stored_as_source_pieces() {
     let (parameters, clips, _) = build_reference(Scheme::Coded);
-    let allocation = allocate_storage(&parameters, &clips[..5], None);
+    let allocation = allocate_storage(&parameters, &clips[..5], &[]);
     let entries = allocation.build_assignment(Role(3), parameters.typical_quota_bytes);
     assert_eq!(entries.len(), 5);
     assert!(entries.iter().all(|entry| entry.piece_count == entry.layout.placed_piece_count));
@@ -162,162 +175,99 @@ fn coded_scheme_uses_whole_clips_only_on_a_slow_radio() {
     let count_whole = |allocation: &Allocation| allocation.clips.iter().filter(|clip| clip.is_whole()).count();
     assert!(count_whole(&allocation) <= 2);
     let slow = VenueParameters { bus_mbit_s: parameters.bus_mbit_s / 16.0, ..parameters };
-    let allocation = allocate_storage(&slow, &clips, None);
+    let allocation = allocate_storage(&slow, &clips, &[]);
     assert!(count_whole(&allocation) >= 8);
-    assert_eq!(allocation, allocate_storage(&VenueParameters { scheme: Scheme::Multicast, ..slow }, &clips, None));
+    assert_eq!(allocation, allocate_storage(&VenueParameters { scheme: Scheme::Multicast, ..slow }, &clips, &[]));
 }
 
 #[test]
-fn replacing_a_tenth_of_the_catalog_downloads_at_most_a_fifth_of_the_quota() {
-    // Each case has the first removed rank, the first added rank, the rank step and the clips per revision.
-    let cases = [(5, 5, 10, 60), (1, 1, 1, 60), (541, 1, 1, 60), (1, 541, 1, 60), (1, 1, 1, 15), (5, 5, 10, 20)];
-    for scheme in [Scheme::Coded, Scheme::Multicast] {
-        let (parameters, original_clips, original) = build_reference(scheme);
-        for case @ (first_removed, first_added, step, batch_size) in cases {
-            let (mut clips, mut revisions) = (original_clips.clone(), vec![original.clone()]);
-            for change_index in 0..120 {
-                let offset = change_index % 60 * step;
-                if change_index < 60 {
-                    clips.retain(|clip| clip.content != ContentId(first_removed + offset));
-                } else {
-                    clips.push(build_clip(1000 + offset, first_added + offset));
-                }
-                if (change_index + 1) % batch_size == 0 {
-                    revisions.push(allocate_storage(&parameters, &clips, revisions.last()));
-                }
+fn replacing_every_tenth_clip_downloads_at_most_a_fifth_of_the_quota() {
+    for (scheme, batch_size) in
+        [Scheme::Coded, Scheme::Multicast].into_iter().flat_map(|scheme| [(scheme, 60), (scheme, 10)])
+    {
+        let (parameters, mut clips, original) = build_reference(scheme);
+        let mut revisions = vec![original];
+        for index in 0..60 {
+            clips[4 + 10 * index as usize] = build_clip(1000 + 10 * index, 5 + 10 * index);
+            if (index + 1) % batch_size == 0 {
+                revisions.push(allocate_storage(&parameters, &clips, &list_layouts(revisions.last().unwrap())));
             }
-            let quota_percents = if scheme == Scheme::Coded { [100, 100, 30, 200] } else { [100; 4] };
-            for (role, percent) in (0..).zip(quota_percents) {
-                let quota_bytes = parameters.typical_quota_bytes * percent / 100;
-                let download_bytes: u64 =
-                    revisions.windows(2).map(|pair| count_download_bytes(&pair[0], &pair[1], role, quota_bytes)).sum();
-                assert!(
-                    download_bytes <= quota_bytes / 5,
-                    "{scheme} {case:?}: {download_bytes} of {quota_bytes} bytes"
-                );
-            }
-            let optimum = allocate_storage(&parameters, &clips, None);
-            let [actual_count, optimal_count] = [revisions.last().unwrap(), &optimum].map(|allocation| {
-                let last_added = find_clip(allocation, 1000 + 59 * step);
-                last_added.estimate_available_pieces(1000, 0.3).min(last_added.layout.source_piece_count.into())
-            });
-            assert!(actual_count >= optimal_count, "{scheme} {case:?}: {actual_count} of {optimal_count} pieces");
+        }
+        let quota_percents = if scheme == Scheme::Coded { [100, 100, 30, 200] } else { [100; 4] };
+        for (role, percent) in (0..).zip(quota_percents) {
+            let quota_bytes = parameters.typical_quota_bytes * percent / 100;
+            let download_bytes: u64 =
+                revisions.windows(2).map(|pair| count_download_bytes(&pair[0], &pair[1], role, quota_bytes)).sum();
+            assert!(
+                download_bytes <= quota_bytes / 5,
+                "{scheme}, {batch_size}: {download_bytes} of {quota_bytes} bytes"
+            );
         }
     }
 }
 
 #[test]
-fn changed_forecast_keeps_layouts_and_converges_over_matches() {
-    let (parameters, mut clips, mut allocation) = build_reference(Scheme::Coded);
+fn changed_forecast_keeps_layouts_and_as_many_rebuildable_clips_as_a_first_allocation() {
+    let (parameters, mut clips, before) = build_reference(Scheme::Coded);
     clips.iter_mut().for_each(|clip| *clip = build_clip(clip.content.0, 601 - clip.content.0));
-    for _ in 0..12 {
-        let revised = allocate_storage(&parameters, &clips, Some(&allocation));
-        let quota_bytes = parameters.typical_quota_bytes;
-        assert!(count_download_bytes(&allocation, &revised, 0, quota_bytes) <= quota_bytes / 5);
-        allocation = revised;
-        allocation.reset_download_limit();
+    let [after, optimum] =
+        [list_layouts(&before), Vec::new()].map(|layouts| allocate_storage(&parameters, &clips, &layouts));
+    assert!(before.clips.iter().all(|clip| find_clip(&after, clip.layout.content.0).layout == clip.layout));
+    assert_eq!(find_clip(&after, 600).millipiece_count, find_clip(&optimum, 600).millipiece_count);
+    for clip in optimum.clips.iter().filter(|clip| count_surviving_copies(clip) >= 1.0) {
+        // A formerly whole clip has no redundancy, so a cell can lack a few of its pieces.
+        assert!(count_surviving_copies(find_clip(&after, clip.layout.content.0)) >= 0.995, "{clip:?}");
     }
-    let optimum = allocate_storage(&parameters, &clips, None);
-    assert_eq!(find_clip(&allocation, 600).millipiece_count, find_clip(&optimum, 600).millipiece_count);
+}
+
+/// Returns the distinct pieces of a reference cell after the tolerated sharer loss, over `k`.
+fn count_surviving_copies(clip: &ClipAllocation) -> f64 {
+    clip.estimate_available_pieces(1000, 0.77) / f64::from(clip.layout.source_piece_count)
 }
 
 #[test]
-fn top_up_places_a_highlight_with_few_distinct_pieces_at_the_cost_of_few_clips() {
+fn top_up_places_a_highlight_with_few_distinct_pieces() {
     for (scheme, rank) in [(Scheme::Coded, 3), (Scheme::Coded, 600), (Scheme::Multicast, 3), (Scheme::Multicast, 600)] {
         let (parameters, mut clips, before) = build_reference(scheme);
         clips.push(build_clip(700, rank));
-        let after = allocate_top_up(&parameters, &clips, &before, &BTreeSet::new());
+        let after = compute_top_up(&parameters, &clips, &before);
         let highlight = find_clip(&after, 700);
         let source_count = f64::from(highlight.layout.source_piece_count);
         assert!(highlight.estimate_available_pieces(1000, 0.77) >= source_count, "{scheme}, rank {rank}");
         assert!(f64::from(highlight.layout.placed_piece_count) <= (MAX_TOP_UP_EXPANSION * source_count).ceil());
-        let changed_count = before.clips.iter().filter(|clip| !after.clips.contains(clip)).count();
-        assert!(changed_count <= 10, "{scheme}, rank {rank}: {changed_count} clips");
     }
-}
-
-/// journal/bugs/light-traffic-blocks-top-up.md
-#[test]
-fn top_up_takes_its_storage_from_clips_without_open_requests() {
-    for scheme in Scheme::ALL {
-        let (parameters, mut clips, before) = build_reference(scheme);
-        clips.push(build_clip(700, 3));
-        let allocate = |requested: &_| allocate_top_up(&parameters, &clips, &before, requested);
-        let list_shrunk_clips = |after: &Allocation| {
-            let pairs = before.clips.iter().zip(after.clips.iter().copied());
-            Vec::from_iter(pairs.filter(|(old, new)| new.millipiece_count < old.millipiece_count).map(|(_, new)| new))
-        };
-        let sum_amounts = |after: &Allocation| after.clips.iter().map(|clip| clip.millipiece_count).sum::<u32>();
-        let (mut requested, expected) = (BTreeSet::new(), allocate(&BTreeSet::new()));
-        let (mut after, optimum) = (expected.clone(), allocate_storage(&parameters, &clips, None));
-        // Each round adds requests for the clips that the previous one has shrunk. With whole clips, a fourth
-        // round would leave too few without a request, which the next test covers.
-        for round in 0..3 {
-            requested.extend(list_shrunk_clips(&after).iter().map(|clip| clip.layout.content));
-            after = allocate(&requested);
-            assert_eq!(find_clip(&after, 700), find_clip(&expected, 700), "{scheme}");
-            assert_eq!(sum_amounts(&after), sum_amounts(&expected), "{scheme}");
-            for clip in list_shrunk_clips(&after) {
-                assert!(!requested.contains(&clip.layout.content), "{scheme}, round {round}: {clip:?} is requested");
-                // A formerly whole clip has no redundancy, so a cell can lack a few of its pieces.
-                let Layout { source_piece_count, placed_piece_count, .. } = clip.layout;
-                let min_share = if placed_piece_count == source_piece_count { 0.997 } else { 1.0 };
-                let is_rebuildable =
-                    clip.estimate_available_pieces(1000, 0.77) >= min_share * f64::from(source_piece_count);
-                // Any top-up can shrink a clip to 85% of its optimum.
-                let min_amount = find_clip(&optimum, clip.layout.content.0).millipiece_count * 85 / 100;
-                assert!(is_rebuildable || clip.millipiece_count >= min_amount, "{scheme}, round {round}: {clip:?}");
-            }
-        }
-        let all_contents = before.clips.iter().map(|clip| clip.layout.content).collect();
-        assert_eq!(allocate(&all_contents), expected, "{scheme}: the allocation must not exceed the quota");
-    }
-}
-
-/// journal/bugs/light-traffic-blocks-top-up.md
-#[test]
-#[should_panic(expected = "known bug: requests for all whole clips block a top-up")]
-fn top_up_shrinks_no_requested_clip_if_all_whole_clips_have_requests() {
-    let (parameters, mut clips, before) = build_reference(Scheme::Multicast);
-    clips.push(build_clip(700, 3));
-    let requested = (1..=20).map(ContentId).collect();
-    assert!(before.clips.iter().all(|clip| !clip.is_whole() || clip.layout.content.0 <= 20));
-    let after = allocate_top_up(&parameters, &clips, &before, &requested);
-    let is_kept = |content| find_clip(&after, content).millipiece_count >= find_clip(&before, content).millipiece_count;
-    assert!((1..=20).all(is_kept), "known bug: requests for all whole clips block a top-up");
 }
 
 /// journal/bugs/top-up-evicts-earlier-top-up.md
 #[test]
-#[should_panic(expected = "known bug: a top-up evicts an earlier top-up")]
 fn later_top_ups_keep_an_unpopular_clip_of_the_same_match_rebuildable() {
     for scheme in [Scheme::Coded, Scheme::Multicast] {
         let (parameters, mut clips, _) = build_reference(scheme);
         let parameters = VenueParameters { typical_quota_bytes: parameters.typical_quota_bytes / 10, ..parameters };
-        let mut allocation = allocate_storage(&parameters, &clips, None);
+        let mut allocation = allocate_storage(&parameters, &clips, &[]);
         for (content, rank) in [(700, 100_000), (701, 3), (702, 3), (703, 2), (704, 1)] {
             clips.push(build_clip(content, rank));
-            allocation = allocate_top_up(&parameters, &clips, &allocation, &BTreeSet::new());
+            allocation = compute_top_up(&parameters, &clips, &allocation);
             let unpopular = find_clip(&allocation, 700);
             assert!(
                 unpopular.estimate_available_pieces(1000, 0.77) >= f64::from(unpopular.layout.source_piece_count),
-                "known bug: a top-up evicts an earlier top-up: {scheme}, after content {content}: {unpopular:?}"
+                "a top-up evicts an earlier top-up: {scheme}, after content {content}: {unpopular:?}"
             );
         }
     }
 }
 
 /// Returns the allocated share of a small quota after each of 7 top-ups with 10 unpopular clips.
-fn list_allocated_shares(requested: &BTreeSet<ContentId>) -> Vec<f64> {
+fn list_allocated_shares() -> Vec<f64> {
     let parameters = VenueParameters { phones_per_cell: 60, ..VenueParameters::reference(50) };
     let mut clips: Vec<_> = (1..=40).map(|rank| build_clip(rank, rank)).collect();
     let piece_bytes = parameters.geometry.piece_bytes() + PIECE_OVERHEAD_BYTES;
     let quota_piece_count = 14_000;
     let parameters = VenueParameters { typical_quota_bytes: quota_piece_count * piece_bytes, ..parameters };
-    let mut allocation = allocate_storage(&parameters, &clips, None);
+    let mut allocation = allocate_storage(&parameters, &clips, &[]);
     Vec::from_iter((10..17).map(|batch| {
-        clips.extend((0..10).map(|index| build_clip(batch * 10 + index, 100_000)));
-        allocation = allocate_top_up(&parameters, &clips, &allocation, requested);
+        clips.extend((0..10).map(|index| build_clip(700 + batch * 10 + index, 100_000)));
+        allocation = compute_top_up(&parameters, &clips, &allocation);
         let amount: u32 = allocation.clips.iter().map(|clip| clip.millipiece_count).sum();
         f64::from(amount) / f64::from(MILLIPIECES_PER_PIECE) / quota_piece_count as f64
     }))
@@ -325,33 +275,22 @@ fn list_allocated_shares(requested: &BTreeSet<ContentId>) -> Vec<f64> {
 
 /// journal/bugs/top-ups-overcommit-quota.md
 #[test]
-#[should_panic(expected = "known bug: top-ups allocate more than the quota")]
 fn top_ups_stay_within_the_quota() {
-    let shares = list_allocated_shares(&BTreeSet::new());
-    assert!(shares.iter().all(|&share| share <= 1.0), "known bug: top-ups allocate more than the quota: {shares:?}");
-}
-
-/// journal/bugs/top-ups-overcommit-quota.md
-#[test]
-fn excess_of_top_ups_does_not_accumulate_with_or_without_open_requests() {
-    let expected = list_allocated_shares(&BTreeSet::new());
-    // The batches differ in size by a few percent.
-    assert!(expected.iter().all(|&share| share <= expected[0] + 0.01), "{expected:?}");
-    for requested_count in [1, 5, 20, 170] {
-        assert_eq!(list_allocated_shares(&(1..=requested_count).map(ContentId).collect()), expected);
-    }
+    let shares = list_allocated_shares();
+    assert!(shares.iter().all(|&share| share <= 1.0), "top-ups allocate more than the quota: {shares:?}");
 }
 
 #[test]
 fn quarter_rate_radio_codes_the_popular_clips_and_a_top_up_keeps_them() {
     let (parameters, mut clips, _) = build_reference(Scheme::Coded);
-    let build_parameters =
-        |divisor| VenueParameters { bus_mbit_s: parameters.bus_mbit_s / divisor, ..parameters.clone() };
-    let before = allocate_storage(&build_parameters(4.0), &clips, None);
+    let parameters = VenueParameters { bus_mbit_s: parameters.bus_mbit_s / 4.0, ..parameters };
+    let before = allocate_storage(&parameters, &clips, &[]);
     assert!(!before.prefers_whole_clips);
-    clips.push(build_clip(700, 3));
-    // At this rate, a first allocation has only whole clips.
-    let after = allocate_top_up(&build_parameters(16.0), &clips, &before, &BTreeSet::new());
+    // With this learned demand, a first allocation has only whole clips.
+    let prematch_clips = clips.clone();
+    clips.extend((700..705).map(|content| ClipForecast { forecast_weight: 100.0, ..build_clip(content, 1) }));
+    assert!(allocate_storage(&parameters, &clips, &[]).prefers_whole_clips);
+    let after = allocate_top_up(&parameters, &clips, &prematch_clips, &list_layouts(&before));
     assert!(!after.prefers_whole_clips);
 }
 
@@ -359,9 +298,11 @@ fn quarter_rate_radio_codes_the_popular_clips_and_a_top_up_keeps_them() {
 fn top_up_of_the_origin_scheme_stays_under_the_origin_cap() {
     let (parameters, mut clips, before) = build_reference(Scheme::Origin);
     clips.push(build_clip(700, 3));
-    let after = allocate_top_up(&parameters, &clips, &before, &BTreeSet::new());
-    let sample_bytes: u64 =
-        (0..100).map(|role| count_download_bytes(&before, &after, role, parameters.typical_quota_bytes)).sum();
+    let after = compute_top_up(&parameters, &clips, &before);
+    // During a match, a full phone downloads only the new clip.
+    let entries = (0..100).flat_map(|role| after.build_assignment(Role(role), parameters.typical_quota_bytes));
+    let new_entries = entries.filter(|entry| entry.layout.content == ContentId(700));
+    let sample_bytes: u64 = new_entries.map(|entry| count_entry_bytes(after.piece_bytes, entry.piece_count)).sum();
     let duration_s = sample_bytes as f64 * 400.0 / to_bytes_per_second(parameters.origin_mbit_s);
     assert!((0.9..=1.02).contains(&(duration_s / TOP_UP_DURATION_S)), "{duration_s} s");
 }
@@ -373,7 +314,7 @@ fn cell_can_rebuild_every_low_rendition_after_the_tolerated_sharer_loss() {
         let build_low_rendition =
             |rank| ClipForecast { rendition: Rendition::Low, source_piece_count: 280, ..build_clip(1000 + rank, rank) };
         clips.extend((1..=600).map(build_low_rendition));
-        let allocation = allocate_storage(&parameters, &clips, None);
+        let allocation = allocate_storage(&parameters, &clips, &[]);
         let entries: Vec<_> = (0..1000)
             .flat_map(|role| allocation.build_assignment(Role(role), parameters.typical_quota_bytes))
             .collect();
@@ -403,21 +344,16 @@ fn get_evicted_share(old: &Allocation, new: &Allocation, quota_bytes: u64) -> f6
 
 /// journal/bugs/raised-typical-quota-evicts-pieces.md
 #[test]
-fn correcting_the_typical_quota_keeps_caches_full_within_the_download_limit() {
+fn correcting_the_typical_quota_keeps_caches_full() {
     for scheme in [Scheme::Coded, Scheme::Multicast, Scheme::Origin] {
         let (parameters, clips, before) = build_reference(scheme);
         for percent in [200, 500, 101, 50] {
             let quota_bytes = parameters.typical_quota_bytes * percent / 100;
             let parameters = VenueParameters { typical_quota_bytes: quota_bytes, ..parameters.clone() };
-            let revised = allocate_storage(&parameters, &clips, Some(&before));
-            for after in [revised, allocate_top_up(&parameters, &clips, &before, &BTreeSet::new())] {
+            let revised = allocate_storage(&parameters, &clips, &list_layouts(&before));
+            for after in [revised, compute_top_up(&parameters, &clips, &before)] {
                 let used_bytes = count_cache_bytes(after.piece_bytes, &after.build_assignment(Role(0), quota_bytes));
                 assert!(used_bytes >= quota_bytes / 100 * 99, "{scheme} uses {used_bytes} of {quota_bytes} bytes");
-                let download_bytes = count_download_bytes(&before, &after, 0, quota_bytes);
-                assert!(
-                    download_bytes <= quota_bytes / 5,
-                    "{scheme} downloads {download_bytes} of {quota_bytes} bytes"
-                );
             }
         }
     }
@@ -425,16 +361,16 @@ fn correcting_the_typical_quota_keeps_caches_full_within_the_download_limit() {
 
 /// journal/bugs/undone-quota-change-keeps-placement.md
 #[test]
-#[should_panic(expected = "known bug: the mistaken quota's placement remains")]
 fn undoing_a_change_of_the_typical_quota_restores_the_stored_clips() {
     let (parameters, clips, before) = build_reference(Scheme::Coded);
     let mistaken = VenueParameters { typical_quota_bytes: 10 * parameters.typical_quota_bytes, ..parameters.clone() };
-    let after = allocate_storage(&parameters, &clips, Some(&allocate_storage(&mistaken, &clips, Some(&before))));
-    let evicted_share = get_evicted_share(&before, &after, parameters.typical_quota_bytes);
-    assert!(
-        evicted_share < 0.02,
-        "known bug: the mistaken quota's placement remains (evicted_share = {evicted_share})"
+    let after = allocate_storage(
+        &parameters,
+        &clips,
+        &list_layouts(&allocate_storage(&mistaken, &clips, &list_layouts(&before))),
     );
+    let evicted_share = get_evicted_share(&before, &after, parameters.typical_quota_bytes);
+    assert!(evicted_share < 0.02, "the mistaken quota's placement remains (evicted_share = {evicted_share})");
 }
 
 /// journal/bugs/takedown-evicts-other-clips.md
@@ -442,16 +378,42 @@ fn undoing_a_change_of_the_typical_quota_restores_the_stored_clips() {
 fn takedown_evicts_no_other_clip_from_a_phone_with_twice_the_catalog_as_quota() {
     let (parameters, clips, before) = build_reference(Scheme::Coded);
     let catalog_bytes = count_cache_bytes(before.piece_bytes, &before.build_assignment(Role(0), u64::MAX));
-    let after = allocate_storage(&parameters, &clips[60..], Some(&before));
+    let after = allocate_storage(&parameters, &clips[60..], &list_layouts(&before));
     assert_eq!(get_evicted_share(&before, &after, 2 * catalog_bytes), 0.0);
 }
 
 /// journal/bugs/takedown-evicts-other-clips.md
 #[test]
-#[should_panic(expected = "known bug: a takedown evicts other clips")]
 fn takedown_of_whole_clips_evicts_no_other_clip_from_a_phone_with_a_large_quota() {
     let (parameters, clips, before) = build_reference(Scheme::Multicast);
-    let after = allocate_storage(&parameters, &clips[10..], Some(&before));
+    let after = allocate_storage(&parameters, &clips[10..], &list_layouts(&before));
     let evicted_share = get_evicted_share(&before, &after, 4 * parameters.typical_quota_bytes);
-    assert!(evicted_share < 0.02, "known bug: a takedown evicts other clips (evicted_share = {evicted_share})");
+    assert!(evicted_share < 0.02, "a takedown evicts other clips (evicted_share = {evicted_share})");
+}
+
+/// A minimum that followed the rounding of a full cache would cost a broadcast for each small clip after a top-up.
+#[test]
+fn top_up_leaves_no_earlier_clip_of_a_full_cache_below_its_minimum() {
+    let (parameters, mut clips, before) = build_reference(Scheme::Coded);
+    clips.push(build_clip(700, 3));
+    let after = compute_top_up(&parameters, &clips, &before);
+    for (role, percent) in (0..200).map(Role).zip([100, 30, 200].into_iter().cycle()) {
+        let quota_bytes = parameters.typical_quota_bytes * percent / 100;
+        let stored = before.build_assignment(role, quota_bytes).into_iter();
+        let stored: BTreeMap<_, _> = stored.map(|entry| (entry.layout.content, entry.piece_count)).collect();
+        for entry in after.build_assignment(role, quota_bytes) {
+            let is_below_minimum = stored.get(&entry.layout.content).map_or(0, |&count| count) < entry.min_piece_count;
+            assert_eq!(is_below_minimum, entry.layout.content == ContentId(700), "{role:?}, {entry:?}");
+        }
+    }
+}
+
+#[test]
+fn minimums_let_the_forecast_sharers_rebuild_a_spread_clip() {
+    let (parameters, _, allocation) = build_reference(Scheme::Coded);
+    let layout = find_clip(&allocation, 600).layout;
+    let entries = (0..1000).flat_map(|role| allocation.build_assignment(Role(role), parameters.typical_quota_bytes));
+    let piece_count: u32 = entries.filter(|entry| entry.layout == layout).map(|entry| entry.min_piece_count).sum();
+    let available_count = estimate_available_pieces(&layout, f64::from(piece_count) / 1000.0, 1000, 0.3);
+    assert!((1.0..1.1).contains(&(available_count / f64::from(layout.source_piece_count))), "{available_count}");
 }

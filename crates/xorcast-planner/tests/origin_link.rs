@@ -106,7 +106,7 @@ fn cache_hit_is_admitted_only_with_time_for_a_stall() {
         cell.parameters.deadline_s = deadline_s;
         // Decoding takes 0.54 s, and a stall 1.5 s.
         cell.phones[0].status.decode_mb_s = 5;
-        cell.phones[0].status.offers.push(ClipOffer { content: ContentId(0), piece_count: 2000, is_evicted: false });
+        cell.phones[0].status.offers.push(ClipOffer { content: ContentId(0), piece_count: 2000, is_withdrawn: false });
         cell.send_status(0);
         assert_eq!(cell.request_clip(PHONE, ContentId(0)), is_expected, "deadline_s {deadline_s}");
     }

@@ -84,8 +84,8 @@ fn silent_requests_keep_their_capacity_for_a_brief_suspension() {
 
 /// journal/bugs/evicted-copy-supplies-less.md
 #[test]
-fn admission_books_the_loss_of_evicted_copies_although_they_have_recovery_pieces() {
-    for is_evicted in [false, true] {
+fn admission_books_the_loss_of_withdrawn_copies_although_they_have_recovery_pieces() {
+    for is_withdrawn in [false, true] {
         // The origin cannot send the clip within a deadline.
         let parameters = VenueParameters {
             phones_per_cell: PHONE_COUNT as u32,
@@ -97,9 +97,31 @@ fn admission_books_the_loss_of_evicted_copies_although_they_have_recovery_pieces
         let mut cell = MockCell::new(parameters, Default::default(), 1, SOURCE_PIECE_COUNT, 1);
         for index in 1..PHONE_COUNT as usize {
             let piece_count = 2 * SOURCE_PIECE_COUNT;
-            cell.phones[index].status.offers.push(ClipOffer { content: ContentId(0), piece_count, is_evicted });
+            cell.phones[index].status.offers.push(ClipOffer { content: ContentId(0), piece_count, is_withdrawn });
             cell.send_status(index);
         }
-        assert_eq!(cell.request_clip(PhoneId(0), ContentId(0)), !is_evicted);
+        assert_eq!(cell.request_clip(PhoneId(0), ContentId(0)), !is_withdrawn);
+    }
+}
+
+/// journal/bugs/eviction-after-admission.md
+#[test]
+fn withdrawn_pieces_serve_the_accepted_request_and_no_new_admission() {
+    // The origin cannot send the clip within a deadline, and no scenario books a loss of sharers.
+    let parameters = VenueParameters {
+        origin_mbit_s: 0.5,
+        tolerated_moving_share: 0.0,
+        tolerated_sharer_loss: 0.0,
+        ..create_reference_parameters()
+    };
+    for is_withdrawn in [false, true] {
+        let mut cell = MockCell::new(parameters.clone(), Default::default(), 100, SOURCE_PIECE_COUNT, 1);
+        cell.offers_completed_clips = false;
+        assert!(cell.request_clip(PhoneId(0), ContentId(50)));
+        cell.placement.is_withdrawn = is_withdrawn;
+        (0..cell.phones.len()).for_each(|index| cell.planner.refresh_records(&cell.placement, PhoneId(index as u64)));
+        assert_eq!(cell.request_clip(PhoneId(1), ContentId(50)), !is_withdrawn);
+        cell.run_for(20.0, 0.0);
+        assert!(cell.open.is_empty() && cell.finished.iter().all(|download| download.is_served()));
     }
 }

@@ -87,7 +87,7 @@ fn config_update_matches_its_vectors() {
 
 #[test]
 fn delivery_messages_match_their_vectors() {
-    let offers = vec![ClipOffer { content: CONTENT, piece_count: 8, is_evicted: false }];
+    let offers = vec![ClipOffer { content: CONTENT, piece_count: 8, is_withdrawn: false }];
     let status = PhoneStatus { cell: CELL, has_radio: true, is_sharing: false, decode_mb_s: 300, offers };
     assert_encoding(PhoneMessage::Status(status), "8202 81 85 03 f5 f4 19012c 81830508f4");
     let segments = PerSegment::from_iter([SegmentProgress { deficit: 300, open_fetch_piece_count: 2 }]);

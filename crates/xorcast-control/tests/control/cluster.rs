@@ -31,6 +31,7 @@ pub struct Phone {
     pub is_sharing: bool,
     pub has_placement_budget: bool,
     pub has_ignored_lease_request: bool,
+    pub offers: Vec<ClipOffer>,
     pub inbox: Vec<CoordinatorMessage>,
     /// While the phone is suspended, the messages that wait for it, each with its replica.
     pub backlog: Option<Vec<(usize, CoordinatorMessage)>>,
@@ -79,6 +80,7 @@ impl Cluster {
             is_sharing: true,
             has_placement_budget: true,
             has_ignored_lease_request: false,
+            offers: Vec::new(),
             inbox: Vec::new(),
             backlog: None,
             acceptances: Vec::new(),
@@ -304,7 +306,7 @@ impl Cluster {
             cell: self.phones[phone].cell,
             has_radio: true,
             is_sharing: self.phones[phone].is_sharing,
-            offers: Vec::new(),
+            offers: self.phones[phone].offers.clone(),
         };
         self.send_message(phone, replica, PhoneMessage::Status(status));
     }

@@ -1,143 +1,131 @@
-//! Admission while phones are about to evict pieces (journal/bugs/eviction-after-admission.md).
+//! The two phases of an eviction, for pieces and for completed copies (journal/eviction.md).
 
-use xorcast_control::{Command, Phase, Response};
+use std::time::Duration;
+
+use xorcast_control::{Command, Phase};
 use xorcast_planner::PlacementView;
-use xorcast_proto::{ContentId, CoordinatorMessage, PhoneId};
+use xorcast_proto::*;
 
-use crate::cluster::Cluster;
-use crate::venue::{create_full_report, create_publication};
+use crate::cluster::{Cluster, PHONES_PER_CELL};
+use crate::venue::create_full_report;
 
 const CONTENT: ContentId = ContentId(20);
+const HOLDER: usize = 5;
+const PERMISSION: CoordinatorMessage = CoordinatorMessage::EvictionPermitted { serial: 7 };
 
-/// Commits an allocation that gives [`CONTENT`] no storage. No phone has evicted it yet.
-fn remove_storage(cluster: &mut Cluster) {
-    let create_clip = |index| create_publication(&format!("clip-{index}"), index, Some(1000.0));
-    cluster.state.apply(&Command::Publish((30..600).map(create_clip).collect()));
-    assert_eq!(cluster.state.apply(&cluster.state.compute_allocation(&cluster.parameters)), Response::Done);
-    let clip = cluster.state.get_allocation().clips.iter().find(|clip| clip.layout.content == CONTENT);
-    assert_eq!(clip.unwrap().millipiece_count, 0);
-}
-
-fn report_evictions(cluster: &mut Cluster) {
-    for phone in cluster.state.list_phones() {
-        assert_eq!(cluster.state.apply(&create_full_report(&cluster.state, phone)), Response::Done);
-    }
-}
-
-fn count_recorded_pieces(cluster: &Cluster) -> u32 {
-    let records = cluster.state.list_phones().into_iter().filter_map(|phone| cluster.state.get_record(phone, CONTENT));
-    records.map(|record| record.prefix_length).sum()
-}
-
-/// Returns the deficit with which the request of phone 0 was accepted, or `None` if it was refused.
-fn get_admitted_deficit(cluster: &Cluster) -> Option<u32> {
-    assert_eq!(cluster.list_decisions(0).len(), 1);
-    cluster.phones[0].inbox.iter().find_map(|message| match message {
-        CoordinatorMessage::Accepted(accepted) => Some(accepted.admitted_deficit),
-        _ => None,
-    })
-}
-
-fn request_clip(mut cluster: Cluster) -> Option<u32> {
-    cluster.send_request(0, 1, "clip-20");
-    cluster.advance_ms(200);
-    get_admitted_deficit(&cluster)
-}
-
-fn request_evicted_clip() -> Option<u32> {
-    let mut cluster = Cluster::start();
-    remove_storage(&mut cluster);
-    report_evictions(&mut cluster);
-    request_clip(cluster)
-}
-
-#[test]
-fn admission_outside_a_match_does_not_count_on_pieces_beyond_the_assignment() {
-    let mut cluster = Cluster::start();
-    assert!(cluster.state.get_record(PhoneId(0), CONTENT).is_some());
-    remove_storage(&mut cluster);
-    assert_eq!(count_recorded_pieces(&cluster), 0);
-    assert_eq!(request_clip(cluster), request_evicted_clip());
-}
-
-#[test]
-fn request_is_priced_again_if_an_allocation_is_committed_before_it() {
-    let mut cluster = Cluster::start();
-    cluster.is_log_available = false;
-    cluster.send_request(0, 1, "clip-20");
+fn send_withdrawal(cluster: &mut Cluster, replica: usize, age: Option<Duration>) {
+    cluster.send_message(HOLDER, replica, PhoneMessage::WithdrawPieces { serial: 7, lengths: vec![(CONTENT, 0)], age });
     cluster.advance_ms(100);
-    remove_storage(&mut cluster);
-    cluster.is_log_available = true;
-    cluster.advance_ms(500);
-    assert_eq!(get_admitted_deficit(&cluster), request_evicted_clip());
-    assert_ne!(request_clip(Cluster::start()), request_evicted_clip());
 }
 
-#[test]
-fn pieces_beyond_the_assignment_count_while_phones_keep_them() {
-    let mut cluster = Cluster::start();
-    let expected = count_recorded_pieces(&cluster);
-    cluster.state.apply(&Command::SetPhase(Phase::Live));
-    remove_storage(&mut cluster);
-    for phase in [Phase::Live, Phase::Closed, Phase::Placement] {
-        cluster.state.apply(&Command::SetPhase(phase));
-        assert_eq!(count_recorded_pieces(&cluster), expected, "{phase:?}");
-    }
+/// Returns the time at which [`HOLDER`] has learned of the commit.
+fn withdraw_pieces(cluster: &mut Cluster) -> Timestamp {
+    send_withdrawal(cluster, 1, None);
+    assert_eq!(cluster.phones[HOLDER].inbox.pop(), Some(CoordinatorMessage::WithdrawalRecorded { serial: 7 }));
+    cluster.now
 }
 
-#[test]
-#[should_panic(expected = "known bug: an eviction for a top-up removes pieces of an accepted request")]
-fn accepted_request_keeps_the_surplus_on_which_it_counts_during_a_match() {
-    let mut cluster = Cluster::start();
-    cluster.state.apply(&Command::SetPhase(Phase::Live));
-    remove_storage(&mut cluster);
-    let expected = count_recorded_pieces(&cluster);
-    cluster.send_request(0, 1, "clip-20");
+/// Asks every replica.
+fn is_eviction_permitted(cluster: &mut Cluster, withdrawn_at: Timestamp) -> bool {
+    (0..3).for_each(|replica| send_withdrawal(cluster, replica, Some(cluster.now - withdrawn_at)));
+    cluster.phones[HOLDER].inbox.contains(&PERMISSION)
+}
+
+fn open_request(cluster: &mut Cluster, phone: usize) {
+    cluster.send_request(phone, 1, "clip-20");
     cluster.advance_ms(200);
-    assert!(get_admitted_deficit(&cluster).is_some());
-    // The phones needed the space just before the request, and their reports arrive after it.
-    for phone in 0..cluster.phones.len() {
-        let Command::RecordPlacement { sequence, is_full, holdings, .. } =
-            create_full_report(&cluster.state, PhoneId(phone as u64))
-        else {
-            panic!("expected RecordPlacement")
-        };
-        cluster.send_message(phone, 1, xorcast_proto::PhoneMessage::ReportPlacement { sequence, is_full, holdings });
+    assert!(cluster.list_decisions(phone)[0].is_ok());
+}
+
+fn close_request(cluster: &mut Cluster, phone: usize) {
+    cluster.send_to_planner(phone, PhoneMessage::Close { serial: RequestSerial(1) });
+    cluster.advance_ms(1500);
+}
+
+/// Returns the recorded length of [`HOLDER`], and the one on which a new admission counts.
+fn get_lengths(cluster: &Cluster) -> (u32, u32) {
+    let record = cluster.state.get_record(PhoneId(HOLDER as u64), CONTENT).unwrap();
+    (record.prefix_length, record.kept_length)
+}
+
+/// journal/bugs/eviction-after-admission.md
+#[test]
+fn eviction_waits_for_earlier_requests_in_every_phase_and_not_for_later_ones() {
+    for phase in [Phase::Placement, Phase::Live, Phase::Closed] {
+        let mut cluster = Cluster::start();
+        let (prefix_length, _) = get_lengths(&cluster);
+        // The holder can move to the requester's cell.
+        open_request(&mut cluster, PHONES_PER_CELL);
+        let withdrawn_at = withdraw_pieces(&mut cluster);
+        cluster.advance_ms(3000);
+        open_request(&mut cluster, 1);
+        cluster.state.apply(&Command::SetPhase(phase));
+        assert!(!is_eviction_permitted(&mut cluster, withdrawn_at), "{phase:?}");
+        assert_eq!(get_lengths(&cluster), (prefix_length, 0));
+        close_request(&mut cluster, PHONES_PER_CELL);
+        assert_eq!(cluster.state.count_open_requests(), 1);
+        assert!(is_eviction_permitted(&mut cluster, withdrawn_at), "{phase:?}");
     }
+}
+
+#[test]
+fn eviction_waits_for_an_admission_that_is_committed_after_the_withdrawal() {
+    let mut cluster = Cluster::start();
+    cluster.nodes[0].drops_proposals = true;
+    cluster.send_request(0, 1, "clip-20");
+    let withdrawn_at = withdraw_pieces(&mut cluster);
+    assert!(!is_eviction_permitted(&mut cluster, withdrawn_at));
+    assert_eq!(cluster.state.count_open_requests(), 0);
+    cluster.nodes[0].drops_proposals = false;
     cluster.advance_ms(3000);
     assert_eq!(cluster.state.count_open_requests(), 1);
-    assert_eq!(
-        count_recorded_pieces(&cluster),
-        expected,
-        "known bug: an eviction for a top-up removes pieces of an accepted request"
-    );
+    assert!(!is_eviction_permitted(&mut cluster, withdrawn_at));
 }
 
 #[test]
-#[should_panic(expected = "known bug: admission counts the surplus that a phone evicts after a match")]
-fn surplus_does_not_count_after_an_assignment_without_a_fill_grant() {
+fn eviction_waits_for_the_holders_own_later_request() {
     let mut cluster = Cluster::start();
-    cluster.state.apply(&Command::SetPhase(Phase::Live));
-    remove_storage(&mut cluster);
-    // The open request defers the allocation that would replace the top-up.
-    cluster.send_request(1, 1, "clip-20");
-    cluster.advance_ms(200);
-    cluster.state.apply(&Command::SetPhase(Phase::Placement));
-    let (ticket_cell, quota_bytes) = (xorcast_proto::CellId(0), cluster.parameters.typical_quota_bytes);
-    let options = Default::default();
-    cluster.send_message(0, 1, xorcast_proto::PhoneMessage::Enrol { ticket_cell, quota_bytes, options });
-    cluster.advance_ms(200);
-    let assignment = cluster.phones[0].inbox.iter().find_map(|message| match message {
-        CoordinatorMessage::Assignment(assignment) => Some(assignment),
-        _ => None,
-    });
-    // Without a fill grant, a phone evicts its surplus at once.
-    let assignment = assignment.unwrap();
-    assert!(assignment.fill_grant.is_none());
-    assert!(assignment.entries.iter().all(|entry| entry.layout.content != CONTENT || entry.piece_count == 0));
-    assert_eq!(
-        cluster.state.get_record(PhoneId(0), CONTENT).map_or(0, |record| record.prefix_length),
-        0,
-        "known bug: admission counts the surplus that a phone evicts after a match"
-    );
+    let withdrawn_at = withdraw_pieces(&mut cluster);
+    cluster.advance_ms(3000);
+    open_request(&mut cluster, HOLDER);
+    assert!(!is_eviction_permitted(&mut cluster, withdrawn_at));
+    close_request(&mut cluster, HOLDER);
+    assert!(is_eviction_permitted(&mut cluster, withdrawn_at));
+}
+
+/// A restarted phone sends a full report, and a restore can lose the withdrawal too.
+#[test]
+fn withdrawal_that_the_state_lacks_is_recorded_again_instead_of_permitted() {
+    let mut cluster = Cluster::start();
+    let expected = get_lengths(&cluster);
+    let withdrawn_at = withdraw_pieces(&mut cluster);
+    cluster.advance_ms(3000);
+    cluster.state.apply(&create_full_report(&cluster.state, PhoneId(HOLDER as u64)));
+    assert_eq!(get_lengths(&cluster), expected);
+    let age = cluster.now - withdrawn_at;
+    send_withdrawal(&mut cluster, 1, Some(age));
+    assert_eq!(cluster.phones[HOLDER].inbox.last(), Some(&CoordinatorMessage::WithdrawalRecorded { serial: 7 }));
+    assert!(!cluster.phones[HOLDER].inbox.contains(&PERMISSION));
+}
+
+/// journal/bugs/full-sharers-delete-requested-copies.md
+#[test]
+fn planner_releases_a_withdrawn_copy_when_the_earlier_requests_have_ended() {
+    let mut cluster = Cluster::start();
+    open_request(&mut cluster, 0);
+    let other_content = ContentId(21);
+    let offers = [CONTENT, other_content].map(|content| ClipOffer { content, piece_count: 3000, is_withdrawn: true });
+    cluster.phones[HOLDER].offers = offers.to_vec();
+    cluster.send_status(HOLDER, 0);
+    let take_release = |cluster: &mut Cluster| {
+        cluster.advance_ms(1500);
+        cluster.phones[HOLDER].inbox.drain(..).rev().find_map(|message| match message {
+            CoordinatorMessage::ReleaseCopies { contents } => Some(contents),
+            _ => None,
+        })
+    };
+    assert_eq!(take_release(&mut cluster), Some(vec![other_content]));
+    open_request(&mut cluster, 1);
+    close_request(&mut cluster, 0);
+    assert_eq!(take_release(&mut cluster), Some(vec![CONTENT, other_content]));
 }

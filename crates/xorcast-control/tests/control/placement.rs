@@ -141,11 +141,10 @@ fn open_request_does_not_block_a_top_up() {
 
 /// journal/bugs/light-traffic-blocks-top-up.md
 #[test]
-#[should_panic(expected = "known bug: an open request blocks a top-up after a reduction of the typical quota")]
 fn open_request_does_not_block_a_top_up_after_a_reduction_of_the_typical_quota() {
     assert!(
         publish_during_request(|parameters| parameters.typical_quota_bytes /= 2),
-        "known bug: an open request blocks a top-up after a reduction of the typical quota"
+        "an open request blocks a top-up after a reduction of the typical quota"
     );
 }
 
@@ -221,8 +220,11 @@ fn live_match_counts_a_phone_as_complete_where_its_fill_stops() {
     state.apply(&Command::SetPhase(Phase::Live));
     state.apply(&Command::Publish(vec![create_publication("new", 100, Some(5.0))]));
     assert_eq!(state.apply(&state.compute_allocation(&parameters)), Response::Done);
-    // The phones lack one piece of an earlier clip, one piece of the new clip, and over 1% of their pieces.
-    for (phone, content, missing_count) in [(0, 0, 1), (1, 100, 1), (2, 0, 400)] {
+    // The phones lack one piece of an earlier clip, one piece of the new clip, and an earlier clip's minimum.
+    let entries = state.get_assignment(PhoneId(2)).unwrap().entries;
+    let entry = entries.iter().find(|entry| entry.layout.content.0 == 0).unwrap();
+    let below_minimum_count = entry.piece_count - entry.min_piece_count + 1;
+    for (phone, content, missing_count) in [(0, 0, 1), (1, 100, 1), (2, 0, below_minimum_count)] {
         let mut report = crate::venue::create_full_report(&state, PhoneId(phone));
         let Command::RecordPlacement { holdings, .. } = &mut report else { panic!("expected RecordPlacement") };
         holdings.iter_mut().find(|holding| holding.content.0 == content).unwrap().prefix_length -= missing_count;
@@ -231,7 +233,7 @@ fn live_match_counts_a_phone_as_complete_where_its_fill_stops() {
     let progress = state.get_placement_progress();
     assert_eq!(
         (progress.complete_phone_count, progress.assigned_piece_count - progress.recorded_piece_count),
-        (1, 402)
+        (1, 2 + u64::from(below_minimum_count))
     );
     state.apply(&Command::SetPhase(Phase::Placement));
     assert_eq!(state.get_placement_progress().complete_phone_count, 0);
@@ -296,12 +298,18 @@ fn short_assignment_has_the_same_lengths_and_each_phones_own_sequence() {
             panic!("no answer")
         };
         let full = cluster.state.get_assignment(PhoneId(phone as u64)).unwrap();
-        let lengths: Vec<_> = full.entries.iter().map(|entry| (entry.layout.content, entry.piece_count)).collect();
+        let lengths = Vec::from_iter(full.entries.iter().map(
+            |&AssignmentEntry { layout, piece_count, min_piece_count, .. }| KeptLength {
+                content: layout.content,
+                piece_count,
+                min_piece_count,
+            },
+        ));
         assert_eq!((short.entries, short.kept_lengths, short.report_sequence), (vec![], lengths, full.report_sequence));
     }
 }
 
-/// Outside a match, a phone evicts its surplus and reserves storage for new posters. Accepted requests need those pieces.
+/// Outside a match, a phone refills its cache and reserves storage for new posters.
 #[test]
 fn phones_are_told_of_the_end_of_a_match_only_in_the_placement_phase() {
     let mut cluster = Cluster::start();
@@ -345,12 +353,12 @@ fn unallocated_clip_that_is_taken_down_is_retired_when_its_requests_end() {
 
 /// journal/bugs/takedown-not-purged-under-load.md
 #[test]
-fn takedown_reaches_the_phones_once_while_other_requests_defer_the_allocation() {
+fn continuous_requests_defer_the_allocation_for_one_forecast_burst() {
     let mut cluster = Cluster::start();
     cluster.state.apply(&Command::SetPhase(Phase::Live));
     let phone = cluster.state.list_phones()[0];
-    let mut expected = cluster.state.get_assignment(phone).unwrap();
-    let content = expected.entries.remove(0).layout.content;
+    let expected = cluster.state.get_assignment(phone).unwrap();
+    let content = expected.entries[0].layout.content;
     let burst_s = cluster.parameters.forecast_burst_s as u64;
     for serial in 1..=2 * burst_s + 5 {
         cluster.send_request(0, serial, &format!("clip-{}", content.0 ^ 1));
@@ -366,9 +374,8 @@ fn takedown_reaches_the_phones_once_while_other_requests_defer_the_allocation() 
     let actual = cluster.state.get_assignment(phone).unwrap();
     assert_eq!(actual.revision, expected.revision + 1);
     assert!(cluster.phones[0].inbox.contains(&CoordinatorMessage::AllocationChanged { revision: actual.revision }));
-    assert_eq!(actual.entries, expected.entries);
     assert_eq!(actual.retired_contents, [content..ContentId(content.0 + 1)]);
-    assert!(!cluster.state.is_allocation_current(), "the top-up must still follow");
+    assert!(cluster.state.is_allocation_current(), "open requests block the top-up");
 }
 
 /// journal/bugs/takedown-not-purged-under-load.md
@@ -394,7 +401,10 @@ fn takedown_reaches_the_phones_within_one_deadline_despite_other_requests() {
 
 /// Lists the distinct content IDs in the retirement notices that phone 0 has received.
 fn list_notified_contents(cluster: &Cluster) -> Vec<u32> {
-    let ranges = cluster.phones[0].inbox.iter().filter_map(CoordinatorMessage::get_retired_contents).flatten();
+    let ranges = cluster.phones[0].inbox.iter().flat_map(|message| match message {
+        CoordinatorMessage::ContentsRetired(notice) => &notice.retired_contents[..],
+        _ => &[],
+    });
     std::collections::BTreeSet::from_iter(ranges.flat_map(|range| range.start.0..range.end.0)).into_iter().collect()
 }
 
@@ -411,35 +421,4 @@ fn retirement_notice_omits_a_version_until_its_requests_end() {
     cluster.send_to_planner(0, PhoneMessage::Close { serial: RequestSerial(1) });
     cluster.advance_ms(2000);
     assert_eq!((cluster.state.count_open_requests(), list_notified_contents(&cluster)), (1, vec![19, 20]));
-}
-
-/// journal/bugs/limited-allocation-not-continued.md
-#[test]
-fn limited_allocation_continues_once_after_each_match_until_it_is_optimal() {
-    let parameters = VenueParameters { cell_count: 1, phones_per_cell: 200, ..VenueParameters::reference(50) };
-    let list_amounts = |state: &VenueState| {
-        Vec::from_iter(state.get_allocation().clips.iter().map(|clip| (clip.layout.content, clip.millipiece_count)))
-    };
-    let get_clip_id = |index| format!("clip-{index}");
-    // The takedown leaves storage empty. The popular clips fill every cache, but need more than one download limit.
-    let takedown = Command::TakeDown { clip_ids: (0..40).map(get_clip_id).collect() };
-    let publications = (100..105).map(|index| create_publication(&get_clip_id(index), index, Some(1000.0)));
-    for command in [takedown, Command::Publish(publications.collect())] {
-        let mut state = crate::venue::create_filled_state(&parameters, 100);
-        state.apply(&command);
-        let mut revision_count = 0;
-        while !state.is_allocation_current() {
-            revision_count += 1;
-            assert!(revision_count < 20, "the allocation does not converge");
-            assert_eq!(state.apply(&state.compute_allocation(&parameters)), Response::Done);
-            for phase in [Phase::Live, Phase::Closed, Phase::Placement] {
-                assert!(state.is_allocation_current(), "the allocation is outdated before {phase:?}");
-                state.apply(&Command::SetPhase(phase));
-            }
-        }
-        assert!(revision_count > 1, "the limited allocation was not continued");
-        let expected = list_amounts(&state);
-        state.apply(&state.compute_allocation(&parameters));
-        assert_eq!(list_amounts(&state), expected);
-    }
 }

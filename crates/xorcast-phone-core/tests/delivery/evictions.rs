@@ -1,4 +1,4 @@
-//! Admission counts on offered clips, so a sharer sends an evicted one for another deadline.
+//! Admission counts on offered clips, so a sharer sends a withdrawn one until the planner releases it.
 
 use xorcast_proto::*;
 
@@ -21,7 +21,7 @@ fn create_sharer(clip_count: u32, piece_count: u64) -> (Fixture, Clip) {
     (fixture, first_clip)
 }
 
-fn evict_small_clip() -> (Fixture, Clip) {
+fn withdraw_small_clip() -> (Fixture, Clip) {
     create_sharer(MAX_OFFERS_PER_PHONE as u32 + 1, 3)
 }
 
@@ -35,14 +35,15 @@ fn can_send_clip(fixture: &mut Fixture, clip: &Clip) -> bool {
 }
 
 #[test]
-fn evicted_clip_offers_its_pieces_for_one_deadline() {
-    for (mut fixture, clip) in [create_sharer(9, TYPICAL_SOURCE_PIECES), evict_small_clip()] {
-        fixture.advance_time(DEADLINE - MICROSECOND);
+fn withdrawn_clip_offers_its_pieces_until_the_planner_releases_it() {
+    for (mut fixture, clip) in [create_sharer(9, TYPICAL_SOURCE_PIECES), withdraw_small_clip()] {
+        fixture.advance_time(3 * DEADLINE);
+        fixture.release_copies(EPOCH.replica.0 + 1, vec![clip.content]);
         assert_eq!(list_offered_counts(&fixture, &clip), [clip.build_accepted(0).offer_piece_count]);
-        let evicted_offers = fixture.phone.get_status().offers.into_iter().filter(|offer| offer.is_evicted);
-        assert_eq!(Vec::from_iter(evicted_offers.map(|offer| offer.content)), [clip.content]);
+        assert_eq!(fixture.list_withdrawn_contents(), [clip.content]);
+        assert_eq!(fixture.order_transmission(EPOCH, &[(&clip, 1)]), Some(build_frames(1, &[(&clip, 1)])));
         fixture.log.messages.clear();
-        fixture.advance_time(MICROSECOND);
+        fixture.release_copies(EPOCH.replica.0, vec![clip.content]);
         assert!(list_offered_counts(&fixture, &clip).is_empty());
         assert!(fixture.has_sent(0, PhoneMessage::Status(fixture.phone.get_status())));
         assert!(!can_send_clip(&mut fixture, &clip));
@@ -50,30 +51,19 @@ fn evicted_clip_offers_its_pieces_for_one_deadline() {
 }
 
 #[test]
-fn evicted_clip_expires_one_deadline_after_its_last_order() {
-    let (mut fixture, clip) = evict_small_clip();
-    for _ in 0..3 {
-        fixture.advance_time(DEADLINE - MICROSECOND);
-        assert_eq!(fixture.order_transmission(EPOCH, &[(&clip, 1)]), Some(build_frames(1, &[(&clip, 1)])));
-    }
-    fixture.advance_time(DEADLINE);
-    assert!(!can_send_clip(&mut fixture, &clip));
-}
-
-#[test]
-fn evicted_clip_answers_a_repeated_request_and_no_longer_expires() {
-    let (mut fixture, clip) = evict_small_clip();
+fn withdrawn_clip_answers_a_repeated_request_and_is_offered_again() {
+    let (mut fixture, clip) = withdraw_small_clip();
     fixture.start_download(1000, &clip);
     assert_eq!(fixture.verify_completion(1000, &clip)[1..], [0.0; 3]);
     let expected_counts = [clip.build_accepted(1000).offer_piece_count];
     assert_eq!(list_offered_counts(&fixture, &clip), expected_counts);
-    fixture.advance_time(DEADLINE);
+    fixture.release_copies(EPOCH.replica.0, vec![clip.content]);
     assert_eq!(list_offered_counts(&fixture, &clip), expected_counts);
 }
 
 #[test]
-fn evicted_clip_is_deleted_when_its_version_is_retired() {
-    let (mut fixture, clip) = evict_small_clip();
+fn withdrawn_clip_is_deleted_when_its_version_is_retired() {
+    let (mut fixture, clip) = withdraw_small_clip();
     assert!(can_send_clip(&mut fixture, &clip));
     fixture.apply_input(|phone, _, outputs| phone.set_retired_contents(&[ContentId(0)..ContentId(1)], outputs));
     assert!(fixture.has_sent(0, PhoneMessage::Status(fixture.phone.get_status())));
@@ -81,13 +71,13 @@ fn evicted_clip_is_deleted_when_its_version_is_retired() {
 }
 
 #[test]
-fn evicted_clip_outlasts_a_burst_of_completions() {
+fn withdrawn_clip_outlasts_a_burst_of_completions() {
     let (mut fixture, clip) = create_sharer(17, TYPICAL_SOURCE_PIECES);
-    assert!(can_send_clip(&mut fixture, &clip), "a clip was deleted within one deadline of its eviction");
+    assert!(can_send_clip(&mut fixture, &clip), "a clip was deleted before its release");
 }
 
 #[test]
-fn evicted_clip_sends_its_recovery_pieces() {
+fn withdrawn_clip_sends_its_recovery_pieces() {
     let (mut fixture, clip) = create_sharer(MAX_OFFERS_PER_PHONE as u32, 3);
     assert!(fixture.order_transmission(EPOCH, &[(&clip, 4)]).is_some());
     complete_clip(&mut fixture, 1000, 3);
@@ -172,35 +162,39 @@ fn copy_has_no_recovery_pieces_without_space_for_the_next_download() {
 
 /// journal/bugs/many-evictions-delete-early.md
 #[test]
-#[should_panic(expected = "known bug: a clip was deleted within one deadline of its eviction")]
-fn evicted_clip_outlasts_many_completions_of_small_files() {
+fn withdrawn_clip_outlasts_many_completions_of_small_files() {
     let (mut fixture, clip) = create_sharer(MAX_OFFERS_PER_STATUS as u32 + 1, 3);
-    assert!(can_send_clip(&mut fixture, &clip), "known bug: a clip was deleted within one deadline of its eviction");
+    assert!(can_send_clip(&mut fixture, &clip), "a clip was deleted before its release");
 }
 
-/// Completes three clips, of which the second has `cached_piece_count` cached pieces, and starts a fourth download.
-/// Returns whether the first, which has had an order, can still be sent.
-fn can_send_ordered_clip_on_full_disk(cached_piece_count: PieceIndex) -> bool {
+/// Completes three clips, of which the second has cached pieces, and starts a fourth download before any release.
+#[test]
+fn full_disk_deletes_the_copy_of_a_cached_clip_first() {
     let mut fixture = create_sharer_with_space(4);
     let clips = [0, 1, 2].map(|content| complete_clip(&mut fixture, content, 100));
-    fixture.storage.store_pieces(&clips[1], 0..cached_piece_count);
+    fixture.storage.store_pieces(&clips[1], 0..30);
     assert!(can_send_clip(&mut fixture, &clips[0]));
     fixture.log = OutputLog::default();
     fixture.start_download(3, &Clip::with_geometry(3, 200, SMALL_GEOMETRY, None));
     assert!(fixture.log.get_accepted_clip(3).is_some(), "{:?}", fixture.log.events);
-    can_send_clip(&mut fixture, &clips[0])
-}
-
-#[test]
-fn full_disk_deletes_the_copy_of_a_cached_clip_first() {
-    assert!(can_send_ordered_clip_on_full_disk(30));
+    assert!(can_send_clip(&mut fixture, &clips[0]));
 }
 
 /// journal/bugs/full-sharers-delete-requested-copies.md
 #[test]
-#[should_panic(expected = "known bug: a full disk deletes an ordered copy")]
-fn full_disk_keeps_an_ordered_copy_among_uncached_ones() {
-    assert!(can_send_ordered_clip_on_full_disk(0), "known bug: a full disk deletes an ordered copy");
+fn full_disk_keeps_a_requested_copy_among_uncached_ones() {
+    let mut fixture = create_sharer_with_space(4);
+    let requested_clip = complete_clip(&mut fixture, 0, 100);
+    for content in 1..6 {
+        // No order has named the requested clip yet, and it is the oldest.
+        let released = fixture.list_withdrawn_contents().into_iter().filter(|&other| other != requested_clip.content);
+        fixture.release_copies(EPOCH.replica.0, released.collect());
+        fixture.log = OutputLog::default();
+        fixture.advance_time(2 * DEADLINE);
+        complete_clip(&mut fixture, content, 100);
+        assert!(fixture.log.get_accepted_clip(content.into()).is_some(), "{:?}", fixture.log.events);
+    }
+    assert!(can_send_clip(&mut fixture, &requested_clip), "a full disk has deleted a requested copy");
 }
 
 #[test]

@@ -572,6 +572,17 @@ impl Fixture {
         fetch.query
     }
 
+    pub fn list_withdrawn_contents(&self) -> Vec<ContentId> {
+        self.phone.get_status().offers.iter().filter(|offer| offer.is_withdrawn).map(|offer| offer.content).collect()
+    }
+
+    pub fn release_copies(&mut self, replica: u8, contents: Vec<ContentId>) {
+        let message = CoordinatorMessage::ReleaseCopies { contents };
+        self.apply_input(|phone, now, outputs| {
+            phone.handle_coordinator_message(now, ReplicaIndex(replica), message, outputs)
+        });
+    }
+
     pub fn has_sent(&self, replica: u8, message: PhoneMessage) -> bool {
         self.log.messages.contains(&(replica, message))
     }

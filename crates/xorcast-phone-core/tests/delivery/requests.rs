@@ -264,7 +264,7 @@ fn limits_count_bytes_so_small_files_are_neither_refused_nor_evict_a_clip() {
     let list_offers =
         |fixture: &Fixture| Vec::from_iter(fixture.phone.get_status().offers.iter().map(|offer| offer.content.0));
     let list_lasting_offers = |fixture: &mut Fixture| {
-        fixture.advance_time(DEADLINE);
+        fixture.release_copies(EPOCH.replica.0, fixture.list_withdrawn_contents());
         list_offers(fixture)
     };
     finish_downloads(&mut fixture, &clips[..8]);
@@ -273,8 +273,7 @@ fn limits_count_bytes_so_small_files_are_neither_refused_nor_evict_a_clip() {
         start_downloads(&mut fixture, group);
         finish_downloads(&mut fixture, group);
     }
-    // The evicted clips come first.
-    assert_eq!(list_offers(&fixture), Vec::from_iter((9..53).chain(0..8).chain(53..109)));
+    assert_eq!(list_offers(&fixture), Vec::from_iter((0..8).chain(9..109)));
     assert_eq!(list_lasting_offers(&mut fixture), Vec::from_iter((0..8).chain(53..109)));
     fixture.start_download(109, &clips[8]);
     finish_downloads(&mut fixture, &clips[8..]);

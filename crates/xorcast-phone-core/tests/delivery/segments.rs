@@ -175,7 +175,7 @@ fn completed_clip_sends_the_pieces_of_every_segment() {
     fixture.deliver_pieces(PEER, &clip, 88..132);
     assert_eq!(
         fixture.phone.get_status().offers,
-        [ClipOffer { content: clip.content, piece_count: 88, is_evicted: false }]
+        [ClipOffer { content: clip.content, piece_count: 88, is_withdrawn: false }]
     );
     for piece in 0..88 {
         assert!(fixture.order_transmission(EPOCH, &[(&clip, piece)]) == Some(build_frames(1, &[(&clip, piece)])));

@@ -138,7 +138,7 @@ fn newest_clips_are_offered_and_encoded_only_with_consent() {
         let offers = (1..=MAX_OFFERS_PER_PHONE as u32).map(|content| ClipOffer {
             content: ContentId(content),
             piece_count,
-            is_evicted: false,
+            is_withdrawn: false,
         });
         let status =
             PhoneStatus { offers: offers.collect(), is_sharing: piece_count == 4, ..fixture.phone.get_status() };
@@ -281,6 +281,6 @@ fn burst_of_completions_keeps_the_earlier_clips_within_twice_the_size_limit() {
     for content in 0..18 {
         assert_eq!(complete_and_list_offers(&mut fixture, content), Vec::from_iter(0..=content.min(15)));
     }
-    fixture.advance_time(DEADLINE);
+    fixture.release_copies(EPOCH.replica.0, fixture.list_withdrawn_contents());
     assert_eq!(complete_and_list_offers(&mut fixture, 18), Vec::from_iter((8..16).chain([18])));
 }

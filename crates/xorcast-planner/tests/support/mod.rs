@@ -19,6 +19,8 @@ pub struct Placement {
     pub forecast: Vec<f64>,
     /// Indexed by clip, then by phone.
     pub holdings: Vec<Vec<Holding>>,
+    /// Whether the phones have withdrawn all their pieces.
+    pub is_withdrawn: bool,
     pub ledger: OriginLedger,
     arrivals: ArrivalHistory,
 }
@@ -56,6 +58,7 @@ impl PlacementView for Placement {
         Some(PlacementRecord {
             role: Role(phone.0 as u32),
             prefix_length: holding.prefix_length,
+            kept_length: if self.is_withdrawn { 0 } else { holding.prefix_length },
             retracted: &holding.retracted,
         })
     }
@@ -180,11 +183,12 @@ impl MockCell {
             forecast_weight,
         };
         let allocation =
-            allocate_storage(&parameters, &(0..).zip(&forecast).map(create_forecast).collect::<Vec<_>>(), None);
+            allocate_storage(&parameters, &(0..).zip(&forecast).map(create_forecast).collect::<Vec<_>>(), &[]);
         let phone_count = parameters.phones_per_cell as usize;
         let mut placement = Placement {
             layouts: vec![None; clip_count as usize],
             forecast,
+            is_withdrawn: false,
             ledger: OriginLedger::default(),
             arrivals: ArrivalHistory::default(),
             holdings: vec![vec![Holding::default(); phone_count]; clip_count as usize],
@@ -451,7 +455,7 @@ impl MockCell {
     fn offer_completed_clip(&mut self, phone: PhoneId, content: ContentId) {
         let piece_count = self.source_piece_count;
         (0..piece_count).for_each(|piece| self.get_held(phone, content).insert(piece as PieceIndex));
-        self.phones[phone.0 as usize].status.offers.push(ClipOffer { content, piece_count, is_evicted: false });
+        self.phones[phone.0 as usize].status.offers.push(ClipOffer { content, piece_count, is_withdrawn: false });
         self.send_status(phone.0 as usize);
     }
 
