@@ -33,5 +33,5 @@ pub use load::{Assessment, CellState};
 pub use price::{Capacity, compute_price};
 pub use rate_meter::RateMeter;
 pub use schedule::{Conditions, FlowMaxima, Work, compute_schedule};
-pub use supply::compute_piece_yield;
+pub use supply::{CacheDispersion, HolderHistogram, compute_piece_yield, estimate_surviving_share};
 pub use takeover::InheritedLoad;

@@ -143,10 +143,12 @@ pub struct PlacementProgress {
     /// The allocation reflects the current catalog and forecast.
     pub is_allocation_current: bool,
     pub enrolled_phone_count: usize,
-    /// Phones whose records cover their whole assignment. During a live match, 99% of the earlier clips' pieces suffice.
+    /// Phones whose records cover their whole assignment. During a match, the earlier clips' rebuild minimums suffice.
     pub complete_phone_count: usize,
     pub assigned_piece_count: u64,
     pub recorded_piece_count: u64,
+    /// The clips of which no phone has recorded a piece.
+    pub unplaced_clip_count: usize,
 }
 
 /// One phone's committed enrolment and placement records.

@@ -175,6 +175,13 @@ pub enum Command {
         match_number: u64,
         command: Box<Command>,
     },
+    /// Replaces the withdrawal of `phone`: new admissions ignore its pieces beyond `lengths`. A report that shortens the
+    /// record that far ends it, and so does a full report. The answer to the phone has `serial`.
+    WithdrawPieces {
+        phone: PhoneId,
+        serial: u64,
+        lengths: Vec<(ContentId, u32)>,
+    },
 }
 
 /// A token's ID and its group's ID. Revoking either revokes the token.
@@ -186,7 +193,7 @@ pub struct AllocationUpdate {
     pub(crate) allocation: Allocation,
     pub(crate) base_revision: u64,
     pub(crate) catalog_revision: u64,
-    /// It was computed during a live match, and so moves as few pieces as possible.
+    /// It was computed during a live match, with the learned demand.
     pub(crate) is_top_up: bool,
 }
 

@@ -52,6 +52,7 @@ impl Session {
                 PhoneMessage::Enrol { .. }
                 | PhoneMessage::RefreshAssignment { .. }
                 | PhoneMessage::ReportPlacement { .. }
+                | PhoneMessage::WithdrawPieces { .. }
                 | PhoneMessage::ReportRequests { .. } => {
                     outputs.push(Output::Replica(ReplicaInput::Message { phone, message }));
                     return Ok(());
@@ -99,6 +100,9 @@ impl Session {
             PhoneMessage::ReportPlacement { holdings, .. } => {
                 check_limit("the holding count", holdings.len(), MAX_REPORTED_HOLDINGS)?;
                 holdings.iter().try_for_each(validate_holding)
+            }
+            PhoneMessage::WithdrawPieces { lengths, .. } => {
+                check_limit("the length count", lengths.len(), MAX_REPORTED_HOLDINGS)
             }
             PhoneMessage::Resume { progress, .. } | PhoneMessage::Progress(progress) => {
                 check_limit("deficit", progress.sum_deficits() as usize, MAX_SOURCE_PIECES as usize)

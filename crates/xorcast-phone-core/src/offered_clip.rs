@@ -30,6 +30,8 @@ pub(crate) struct OfferedClip {
     pub is_encoding: bool,
     /// The time of the last completion or order.
     pub last_used_at: Timestamp,
+    /// The phone will delete the clip when the planner releases it.
+    pub is_withdrawn: bool,
     /// A read of a piece has found damage.
     pub is_damaged: Cell<bool>,
 }
@@ -48,6 +50,7 @@ impl OfferedClip {
             pending_piece_count: None,
             is_encoding: false,
             last_used_at: Timestamp(0),
+            is_withdrawn: false,
             is_damaged: Cell::new(false),
         }
     }

@@ -22,7 +22,14 @@ fn create_cache(data: &[u8]) -> (PieceCache, TempDir) {
     let cache = PieceCache::open(directory.path(), data.len() / piece_count as usize).unwrap();
     let (content, family) = (ContentId(1), SubsetFamily::Balanced { role_count: 1 });
     let layout = Layout { content, source_piece_count: piece_count, placed_piece_count: piece_count, family };
-    cache.store_pieces(Role(0), &AssignmentEntry { layout, encoding_hash: [1; 32], piece_count }, 0, data).unwrap();
+    cache
+        .store_pieces(
+            Role(0),
+            &AssignmentEntry { layout, encoding_hash: [1; 32], piece_count, min_piece_count: 0 },
+            0,
+            data,
+        )
+        .unwrap();
     (cache, directory)
 }
 

@@ -32,12 +32,12 @@ fn list_one_cell(bencher: Bencher, piece_count: u32) {
 #[divan::bench]
 fn build_assignment(bencher: Bencher) {
     let parameters = VenueParameters::reference(50);
-    let allocation = allocate_storage(&parameters, &build_catalog(600), None);
+    let allocation = allocate_storage(&parameters, &build_catalog(600), &[]);
     bencher.bench(|| allocation.build_assignment(black_box(Role(7)), parameters.typical_quota_bytes));
 }
 
 #[divan::bench(args = Scheme::ALL, consts = [600, 10_000], sample_count = 3)]
 fn allocate_catalog<const CLIP_COUNT: u32>(bencher: Bencher, scheme: Scheme) {
     let (parameters, clips) = (VenueParameters { scheme, ..VenueParameters::reference(50) }, build_catalog(CLIP_COUNT));
-    bencher.bench(|| allocate_storage(&parameters, &clips, None));
+    bencher.bench(|| allocate_storage(&parameters, &clips, &[]));
 }

@@ -19,29 +19,14 @@ const FRACTION_BITS: u32 = 26;
 const TYPICAL_SCALE: u64 = (1_u64 << FRACTION_BITS).div_ceil(MILLIPIECES_PER_PIECE as u64);
 /// The product of this scale and any `millipiece_count` fits `u64`.
 const MAX_SCALE: u64 = 1 << 31;
-const FINISHED_FILL_PERCENT: u64 = 99;
-/// Rounding and rescaling add at most one piece, and the entry's length divided by this.
-const ROUNDING_DIVISOR: u32 = 10;
 
 /// Returns the quota that `entries` use, all overhead included.
 pub fn count_cache_bytes(piece_bytes: u64, entries: &[AssignmentEntry]) -> u64 {
     CACHE_OVERHEAD_BYTES + entries.iter().map(|entry| count_entry_bytes(piece_bytes, entry.piece_count)).sum::<u64>()
 }
 
-/// Returns whether a phone stops filling during a live match. Both counts are pieces of the clip versions that predate
-/// the match. A top-up changes how every clip's piece count is rounded, and following that would cost a broadcast and a
-/// signature for each clip.
-pub fn is_live_fill_finished(stored_count: u64, assigned_count: u64) -> bool {
-    100 * stored_count >= FINISHED_FILL_PERCENT * assigned_count
-}
-
-/// Returns whether a phone lacks more of one clip version than a top-up's rounding explains. It fills such a version
-/// even if [`is_live_fill_finished`], because 1% of a quota can be several whole entries.
-pub fn exceeds_rounding(stored_count: u32, assigned_count: u32) -> bool {
-    assigned_count.saturating_sub(stored_count) > 1 + assigned_count / ROUNDING_DIVISOR
-}
-
-pub(crate) fn count_entry_bytes(piece_bytes: u64, piece_count: u32) -> u64 {
+/// Returns the quota that `piece_count` pieces of one clip version use.
+pub fn count_entry_bytes(piece_bytes: u64, piece_count: u32) -> u64 {
     u64::from(piece_count) * (piece_bytes + PIECE_OVERHEAD_BYTES) + u64::from(piece_count > 0) * ENTRY_OVERHEAD_BYTES
 }
 
@@ -62,6 +47,15 @@ struct PartialClip {
 }
 
 impl PartialClip {
+    fn new(clip_index: usize, clip: &ClipAllocation, role: Role) -> Self {
+        Self {
+            clip_index,
+            millipiece_count: clip.millipiece_count.into(),
+            rounding_offset: RolePosition::new(&clip.layout, role).get_rounding_offset(1 << FRACTION_BITS),
+            max_count: clip.layout.source_piece_count.into(),
+        }
+    }
+
     fn count_pieces(&self, scale: u64) -> u32 {
         ((self.millipiece_count * scale + self.rounding_offset) >> FRACTION_BITS).min(self.max_count) as u32
     }
@@ -70,8 +64,8 @@ impl PartialClip {
 impl Allocation {
     /// Returns the entries of `role` in download order. No entry is empty.
     ///
-    /// The entries fill `quota_bytes` to within one entry of one piece, unless every clip fits whole or a
-    /// download limit applies. Whole clips come first, by priority. The others tend to follow by descending stored
+    /// The entries fill `quota_bytes` to within one entry of one piece, unless every clip fits whole.
+    /// Whole clips come first, by priority. The others tend to follow by descending stored
     /// fraction, because those give the most XOR partners. Their order differs between roles.
     pub fn build_assignment(&self, role: Role, quota_bytes: u64) -> Vec<AssignmentEntry> {
         let piece_counts = self.count_pieces_per_clip(role, quota_bytes);
@@ -88,23 +82,33 @@ impl Allocation {
             layout: self.clips[index].layout,
             encoding_hash: self.clips[index].encoding_hash,
             piece_count: piece_counts[index],
+            min_piece_count: self.count_min_pieces(&self.clips[index], role, quota_bytes).min(piece_counts[index]),
         };
         order.into_iter().map(build_entry).collect()
     }
 
+    /// Returns the share of `role` in the pieces from which the forecast sharers can rebuild `clip`, or in all that
+    /// are allocated if those are fewer. It is at least 1 if every phone stores a piece.
+    fn count_min_pieces(&self, clip: &ClipAllocation, role: Role, quota_bytes: u64) -> u32 {
+        let rebuild_count = u64::from(clip.layout.source_piece_count) * u64::from(self.rebuild_millionths) / 1000;
+        let scale = self.scale_by_quota(TYPICAL_SCALE, quota_bytes).min(MAX_SCALE);
+        let (mut partial_clip, millipiece_count) = (PartialClip::new(0, clip, role), u64::from(clip.millipiece_count));
+        partial_clip.millipiece_count = millipiece_count.min(rebuild_count);
+        partial_clip.count_pieces(scale).max(u32::from((millipiece_count * scale) >> FRACTION_BITS > 0))
+    }
+
+    fn scale_by_quota(&self, value: u64, quota_bytes: u64) -> u64 {
+        let scaled = u128::from(value) * u128::from(quota_bytes) / u128::from(self.typical_quota_bytes.max(1));
+        u64::try_from(scaled).unwrap_or(u64::MAX)
+    }
+
     /// Returns the piece counts of [`Self::build_assignment`], parallel to `clips`.
-    pub fn count_pieces_per_clip(&self, role: Role, quota_bytes: u64) -> Vec<u32> {
+    fn count_pieces_per_clip(&self, role: Role, quota_bytes: u64) -> Vec<u32> {
         let count_bytes = |piece_count| count_entry_bytes(self.piece_bytes, piece_count);
-        let scale_by_quota = |value: u64| {
-            let scaled = u128::from(value) * u128::from(quota_bytes) / u128::from(self.typical_quota_bytes.max(1));
-            u64::try_from(scaled).unwrap_or(u64::MAX)
-        };
+        let scale_by_quota = |value| self.scale_by_quota(value, quota_bytes);
         let mut piece_counts = vec![0; self.clips.len()];
         let catalog_bytes: u64 = self.clips.iter().map(|clip| count_bytes(clip.layout.source_piece_count)).sum();
-        // The allocated bytes scale with a quota above the typical one, also beyond `catalog_bytes`.
-        let max_bytes = catalog_bytes.max(scale_by_quota(catalog_bytes));
-        let mut free_bytes = quota_bytes.saturating_sub(CACHE_OVERHEAD_BYTES).min(max_bytes);
-        free_bytes -= (u128::from(free_bytes) * u128::from(self.unallocated_millionths) / 1_000_000) as u64;
+        let mut free_bytes = quota_bytes.saturating_sub(CACHE_OVERHEAD_BYTES).min(catalog_bytes);
 
         // Whole clips keep their share of a smaller quota, and the most popular ones stay whole.
         let whole_indexes = (0..self.clips.len()).filter(|&index| self.clips[index].is_whole());
@@ -115,12 +119,7 @@ impl Allocation {
         // Binary search for the largest scale at which the other clips fit.
         let partial_clips: Vec<_> = (self.clips.iter().enumerate())
             .filter(|(_, clip)| clip.millipiece_count > 0 && !clip.is_whole())
-            .map(|(clip_index, clip)| PartialClip {
-                clip_index,
-                millipiece_count: clip.millipiece_count.into(),
-                rounding_offset: RolePosition::new(&clip.layout, role).get_rounding_offset(1 << FRACTION_BITS),
-                max_count: clip.layout.source_piece_count.into(),
-            })
+            .map(|(clip_index, clip)| PartialClip::new(clip_index, clip, role))
             .collect();
         let sum_bytes = |scale| partial_clips.iter().map(|clip| count_bytes(clip.count_pieces(scale))).sum::<u64>();
         let mut low = 0;

@@ -12,16 +12,16 @@ mod assignment;
 mod complete;
 mod coverage;
 mod low_rendition;
+mod minimums;
 mod model;
 mod optimizer;
 mod permutation;
 mod piece_list;
-mod revision;
 mod storage;
 
 pub use allocation::*;
 pub use assignment::*;
 pub use complete::*;
 pub use coverage::*;
+pub use minimums::{MAX_TOP_UP_EXPANSION, TOP_UP_DURATION_S};
 pub use piece_list::list_pieces;
-pub use revision::{MAX_TOP_UP_EXPANSION, TOP_UP_DURATION_S};

@@ -3,6 +3,7 @@
 use xorcast_proto::{Scheme, VenueParameters};
 
 use crate::assignment::count_entry_bytes;
+use crate::minimums::Constraints;
 use crate::optimizer::Optimizer;
 use crate::storage::count_spread_copies;
 use crate::{CACHE_OVERHEAD_BYTES, ClipAllocation, ClipForecast, ENTRY_OVERHEAD_BYTES};
@@ -20,6 +21,7 @@ const MAX_QUOTA_SHARE: f64 = 0.3;
 pub(crate) fn allocate_low_renditions(
     parameters: &VenueParameters,
     clips: &[ClipForecast],
+    constraints: &Constraints,
 ) -> (Vec<ClipAllocation>, u64) {
     let (clip_count, quota_bytes) = (clips.len(), parameters.typical_quota_bytes as f64);
     let copy_count = if parameters.scheme == Scheme::Origin { 0.0 } else { count_spread_copies(parameters) };
@@ -31,5 +33,5 @@ pub(crate) fn allocate_low_renditions(
     let used_bytes =
         (spread_bytes + POPULAR_QUOTA_SHARE * quota_bytes).min(MAX_QUOTA_SHARE * quota_bytes).min(whole_bytes) as u64;
     let parameters = VenueParameters { typical_quota_bytes: used_bytes + CACHE_OVERHEAD_BYTES, ..parameters.clone() };
-    (Optimizer::new(&parameters, clips).find_allocation_above(copy_count).clips, used_bytes)
+    (Optimizer::new(&parameters, clips).allocate_above(constraints, copy_count), used_bytes)
 }

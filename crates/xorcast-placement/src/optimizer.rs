@@ -1,16 +1,18 @@
 //! Divides the quota among the clips.
 //!
 //! At given prices, a clip's surplus depends only on its own storage, so the increases with the most surplus per piece
-//! get the quota. The result changes the prices, and rounds with a falling step size let the two converge.
+//! get the quota. The result changes the prices, and rounds with a falling step size let the two converge. The
+//! allocation is the last round's order of increases, after the minimums of [`Constraints`], cut at the quota.
 
 use xorcast_proto::{Scheme, SubsetFamily, VenueParameters};
 
+use crate::minimums::{ClipLimits, Constraints};
 use crate::model::{CellLoad, CellModel, ClipDemand};
 use crate::storage::{
-    ClipStorage, MIN_CODED_COPY_FACTOR, SpreadHolders, count_covering_copies, count_quota_pieces, count_spread_copies,
-    select_coded_family,
+    ClipStorage, MIN_CODED_COPY_FACTOR, SpreadHolders, count_covering_copies, count_millipieces, count_quota_pieces,
+    count_spread_copies, select_coded_family,
 };
-use crate::{Allocation, ClipForecast};
+use crate::{ClipAllocation, ClipForecast};
 
 /// The allocation expects this multiple of the forecast requests, because real bursts have a peak.
 const DEMAND_FACTOR: f64 = 1.25;
@@ -34,11 +36,18 @@ const MIN_RELATIVE_WEIGHT: f64 = 1e-9;
 /// The ratio between consecutive fractions that a clip can get.
 const LEVEL_RATIO: f64 = 1.1;
 const ROUND_COUNT: u32 = 24;
+/// The minimums of the clips that are published during a match take at most this share of the quota, so that many
+/// unpopular ones do not displace the whole catalog.
+const MAX_LIVE_MINIMUM_SHARE: f64 = 0.5;
 
 struct Solution {
     coded_family: Option<SubsetFamily>,
     /// Parallel to the clips.
     storage: Vec<ClipStorage>,
+    /// What every clip gets before `steps`.
+    base_fraction: f64,
+    /// By descending priority.
+    steps: Vec<Step>,
     load: CellLoad,
     served_share: f64,
 }
@@ -52,7 +61,6 @@ impl Solution {
 /// An increase of one clip's fraction.
 struct Step {
     clip_index: usize,
-    start_fraction: f64,
     end_fraction: f64,
     priority: f64,
 }
@@ -86,28 +94,28 @@ impl<'a> Optimizer<'a> {
         }
     }
 
-    /// Returns the allocation that serves the most requests in the model. Without coded clips, it is that of `multicast`.
-    pub(crate) fn find_best_allocation(&self) -> Allocation {
-        self.build_allocation(self.find_best_solution())
-    }
-
-    /// Like [`Self::find_best_allocation`], but the result has coded clips if and only if `previous` has.
-    pub(crate) fn find_similar_allocation(&self, previous: &Allocation) -> Allocation {
-        let coded_family = self.coded_family.filter(|_| !previous.prefers_whole_clips);
-        let best = coded_family.map(|_| self.find_best_solution()).filter(|best| best.coded_family.is_some());
-        self.build_allocation(
-            best.unwrap_or_else(|| self.add_second_holders(self.find_covering_solution(coded_family))),
-        )
+    /// Returns the allocation that serves the most requests in the model, and whether it has no coded clips. It is then
+    /// that of `multicast`. `prefers_whole_clips` dictates that choice.
+    pub(crate) fn allocate_best(
+        &self,
+        constraints: &Constraints,
+        prefers_whole_clips: Option<bool>,
+    ) -> (Vec<ClipAllocation>, bool) {
+        let coded_family = self.coded_family.filter(|_| prefers_whole_clips != Some(true));
+        let best = coded_family.map(|_| self.find_best_solution());
+        let solution = (best.filter(|best| prefers_whole_clips.is_none() || best.coded_family.is_some()))
+            .unwrap_or_else(|| self.add_second_holders(self.find_covering_solution(coded_family)));
+        (self.build_allocation(&solution, constraints), solution.coded_family.is_none())
     }
 
     /// Returns the best allocation in which every clip has at least `min_copy_count` copies, as far as they fit.
     /// Its pieces have second holders if the further copies for them fit too.
-    pub(crate) fn find_allocation_above(mut self, mut min_copy_count: f64) -> Allocation {
+    pub(crate) fn allocate_above(mut self, constraints: &Constraints, mut min_copy_count: f64) -> Vec<ClipAllocation> {
         let copy_factor = SpreadHolders::Two.count_copies(self.parameters) / count_spread_copies(self.parameters);
         if self.has_storage_for(copy_factor * min_copy_count) {
             (self.holders, min_copy_count) = (SpreadHolders::Two, copy_factor * min_copy_count);
         }
-        self.build_allocation(self.find_solution(self.coded_family, min_copy_count))
+        self.build_allocation(&self.find_solution(self.coded_family, min_copy_count), constraints)
     }
 
     fn find_best_solution(&self) -> Solution {
@@ -178,10 +186,14 @@ impl<'a> Optimizer<'a> {
         let build_storage = |fraction| ClipStorage::new(self.parameters, coded_family, self.holders, fraction);
         let levels: Vec<_> = self.list_fractions(min_copy_count).into_iter().map(build_storage).collect();
         let load = self.model.build_initial_load();
-        let mut solution = Solution { coded_family, storage: Vec::new(), load, served_share: 0.0 };
+        let base_fraction = levels[0].fraction;
+        let mut solution =
+            Solution { coded_family, storage: Vec::new(), base_fraction, steps: Vec::new(), load, served_share: 0.0 };
         for round in 0..ROUND_COUNT {
-            let Solution { storage, load, served_share, .. } = &mut solution;
-            *storage = self.divide_quota(&levels, *load).into_iter().map(build_storage).collect();
+            let Solution { storage, steps, load, served_share, .. } = &mut solution;
+            *steps = self.list_steps(&levels, *load);
+            let increases = steps.iter().map(|step| (step.clip_index, step.end_fraction));
+            *storage = self.cut_at_quota(base_fraction, increases).into_iter().map(build_storage).collect();
             let costs: Vec<_> = storage.iter().map(|&clip| self.model.estimate_piece_cost(clip, *load)).collect();
             let step_size = 1.0 - f64::from(round) / f64::from(ROUND_COUNT);
             *served_share = self.model.update_load(&self.demands, &costs, load, step_size);
@@ -206,8 +218,8 @@ impl<'a> Optimizer<'a> {
         std::iter::once(min_fraction).chain(larger_fractions).collect()
     }
 
-    /// Returns each clip's fraction. At most one is not among `levels`.
-    fn divide_quota(&self, levels: &[ClipStorage], load: CellLoad) -> Vec<f64> {
+    /// Returns the increases between `levels`, by descending priority.
+    fn list_steps(&self, levels: &[ClipStorage], load: CellLoad) -> Vec<Step> {
         let costs: Vec<_> = levels.iter().map(|&level| self.model.estimate_piece_cost(level, load)).collect();
         let mut steps = Vec::new();
         for (clip_index, &demand) in self.demands.iter().enumerate() {
@@ -216,36 +228,81 @@ impl<'a> Optimizer<'a> {
             let divisor = weigh_size(demand);
             steps.extend(hull.windows(2).map(|points| Step {
                 clip_index,
-                start_fraction: points[0].0,
                 end_fraction: points[1].0,
                 priority: get_slope(points[0], points[1]) / divisor,
             }));
         }
         steps.sort_by(|left, right| right.priority.total_cmp(&left.priority));
-        let mut fractions = vec![levels[0].fraction; self.demands.len()];
-        let mut free_count = self.quota_piece_count - levels[0].fraction * self.catalog_piece_count;
-        for Step { clip_index, start_fraction, end_fraction, .. } in steps {
+        steps
+    }
+
+    /// Starts every clip at `base_fraction`, and raises one clip to each element of `increases` until the quota is full.
+    fn cut_at_quota(&self, base_fraction: f64, increases: impl Iterator<Item = (usize, f64)>) -> Vec<f64> {
+        let mut fractions = vec![base_fraction; self.demands.len()];
+        let mut free_count = self.quota_piece_count - base_fraction * self.catalog_piece_count;
+        for (clip_index, end_fraction) in increases {
             if free_count < 1.0 {
                 break;
             }
-            let piece_count = self.demands[clip_index].piece_count;
-            fractions[clip_index] = end_fraction.min(start_fraction + free_count / piece_count);
+            let (start_fraction, piece_count) = (fractions[clip_index], self.demands[clip_index].piece_count);
+            fractions[clip_index] = end_fraction.clamp(start_fraction, start_fraction + free_count / piece_count);
             free_count -= (fractions[clip_index] - start_fraction) * piece_count;
         }
         fractions
     }
 
-    /// Orders the clips by the surplus per piece of storing them whole instead of spread.
-    fn build_allocation(&self, Solution { coded_family, storage, load, .. }: Solution) -> Allocation {
+    /// Returns the clips' indexes by descending surplus per piece of storing them whole instead of spread.
+    fn rank_clips(&self, load: CellLoad) -> Vec<usize> {
         let spread = ClipStorage::new(self.parameters, None, self.holders, self.get_spread_fraction().min(0.5));
         let spread_cost = self.model.estimate_piece_cost(spread, load);
-        let build_row = |((clip, &demand), storage): ((_, &ClipDemand), ClipStorage)| {
-            let gain = demand.request_count - self.model.estimate_surplus(demand, spread_cost, load);
-            (gain / weigh_size(demand), storage.build_allocation(clip))
+        let compute_priority = |&demand: &ClipDemand| {
+            (demand.request_count - self.model.estimate_surplus(demand, spread_cost, load)) / weigh_size(demand)
         };
-        let mut rows: Vec<_> = self.clips.iter().zip(&self.demands).zip(storage).map(build_row).collect();
-        rows.sort_by(|(left_priority, _), (right_priority, _)| right_priority.total_cmp(left_priority));
-        Allocation::new(self.parameters, coded_family.is_none(), rows.into_iter().map(|(_, clip)| clip).collect())
+        let priorities: Vec<_> = self.demands.iter().map(compute_priority).collect();
+        let mut indexes: Vec<_> = (0..self.clips.len()).collect();
+        indexes.sort_by(|&left, &right| priorities[right].total_cmp(&priorities[left]));
+        indexes
+    }
+
+    /// Lists the increases of `solution` after the minimums. Where those do not all fit, the lowest ranks lose theirs.
+    fn list_increases(&self, solution: &Solution, ranking: &[usize], limits: &[ClipLimits]) -> Vec<(usize, f64)> {
+        let mut live_count = 0.0;
+        let live_minimums = ranking.iter().map(|&index| (index, limits[index].live_fraction));
+        let live_minimums = live_minimums.take_while(|&(index, fraction)| {
+            // The first minimum is exempt from the limit.
+            let is_first = live_count == 0.0;
+            live_count += fraction * self.demands[index].piece_count;
+            is_first || live_count <= MAX_LIVE_MINIMUM_SHARE * self.quota_piece_count
+        });
+        live_minimums
+            .chain(ranking.iter().map(|&index| (index, solution.base_fraction)))
+            .chain(ranking.iter().map(|&index| (index, limits[index].rebuild_fraction)))
+            .chain(solution.steps.iter().map(|step| (step.clip_index, step.end_fraction)))
+            .map(|(index, fraction)| (index, fraction.min(limits[index].max_fraction)))
+            .collect()
+    }
+
+    fn build_allocation(&self, solution: &Solution, constraints: &Constraints) -> Vec<ClipAllocation> {
+        let compute_limits = |(clip, storage): (_, &ClipStorage)| {
+            constraints.compute_limits(self.parameters, &storage.build_allocation(clip), storage.fraction)
+        };
+        let limits: Vec<_> = self.clips.iter().zip(&solution.storage).map(compute_limits).collect();
+        let mut ranking = self.rank_clips(solution.load);
+        let mut fractions: Vec<_> = solution.storage.iter().map(|storage| storage.fraction).collect();
+        let is_violated = |(limits, fraction): (&ClipLimits, _)| {
+            !(limits.live_fraction.max(limits.rebuild_fraction)..=limits.max_fraction).contains(fraction)
+        };
+        if limits.iter().zip(&fractions).any(is_violated) {
+            fractions = self.cut_at_quota(0.0, self.list_increases(solution, &ranking, &limits).into_iter());
+        }
+        // A phone gives its remaining space to the first clips, which must not undo a maximum.
+        ranking.sort_by_key(|&index| limits[index].max_fraction < 1.0);
+        let build_clip = |index: usize| ClipAllocation {
+            layout: limits[index].layout,
+            encoding_hash: self.clips[index].encoding_hash,
+            millipiece_count: count_millipieces(self.clips[index].source_piece_count, fractions[index]),
+        };
+        ranking.into_iter().map(build_clip).collect()
     }
 }
 

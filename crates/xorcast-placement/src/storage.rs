@@ -13,7 +13,7 @@ use crate::{
 /// The highest `n / k` of the code.
 const MAX_CODE_EXPANSION: f64 = 5.0;
 /// `n / k` of a coded clip. Less gives a piece more holders, and more gives a request more pieces to choose from.
-pub(crate) const CODE_EXPANSION: f64 = 1.6;
+const CODE_EXPANSION: f64 = 1.6;
 /// A clip with fewer copies than this multiple of [`count_spread_copies`] is spread, so more copies never survive worse.
 pub(crate) const MIN_CODED_COPY_FACTOR: f64 = 1.5;
 /// A cell can rebuild a clip of which its sharers are expected to hold this many times `k` different pieces.
@@ -88,9 +88,13 @@ impl ClipStorage {
         ClipAllocation {
             layout: Layout { content, source_piece_count, placed_piece_count, family: self.family },
             encoding_hash,
-            millipiece_count: (self.fraction * f64::from(source_piece_count * MILLIPIECES_PER_PIECE)) as u32,
+            millipiece_count: count_millipieces(source_piece_count, self.fraction),
         }
     }
+}
+
+pub(crate) fn count_millipieces(source_piece_count: u32, fraction: f64) -> u32 {
+    (fraction * f64::from(source_piece_count * MILLIPIECES_PER_PIECE)) as u32
 }
 
 /// Returns the family of the coded clips, or `None` in a scheme without XOR. `mean_fraction` is the quota over the
@@ -126,6 +130,11 @@ pub(crate) fn count_spread_copies(parameters: &VenueParameters) -> f64 {
 /// Returns the copies with one holder per piece at which a quiet cell needs no origin.
 pub(crate) fn count_covering_copies(parameters: &VenueParameters) -> f64 {
     COVERAGE_FACTOR / (1.0 - parameters.forecast_refusal_share).max(0.1)
+}
+
+/// Returns the copies with one holder per piece from which the forecast sharers can rebuild a clip.
+pub(crate) fn count_rebuilding_copies(parameters: &VenueParameters) -> f64 {
+    count_covering_copies(parameters) * SURVIVING_COPY_COUNT / COVERAGE_FACTOR
 }
 
 pub(crate) fn count_placed_pieces(source_piece_count: u32, expansion: f64) -> u32 {

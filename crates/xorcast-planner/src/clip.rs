@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use xorcast_admission::{CacheDispersion, HolderHistogram, estimate_surviving_share};
 use xorcast_placement::list_pieces;
 use xorcast_proto::{ContentId, Hash, Layout, PieceIndex, Role, SubsetFamily, Timestamp, count_code_pieces};
 
@@ -18,8 +19,6 @@ use crate::{PlacementView, RequestSpec};
 /// A clip counts as surviving if the loss of all its completed copies is less probable than this.
 const NEGLIGIBLE_PROBABILITY: f64 = 0.001;
 
-/// Standard deviations by which `surviving_share` is below its expected value.
-const SUPPLY_DEVIATION_COUNT: f64 = 2.0;
 /// The code that peers exchange has new pieces for this much loss above the cell's, down to a minimum delivery ratio.
 pub const RELAY_LOSS_MARGIN: f64 = 0.1;
 pub const MANY_REQUESTERS: usize = 4;
@@ -33,26 +32,28 @@ const MAX_REFRESH_DELAY: Duration = Duration::from_secs(2);
 struct Source {
     role: Role,
     prefix_length: u32,
+    kept_length: u32,
     retracted: Box<[PieceIndex]>,
     /// The phone can encode the pieces with indexes below this from its completed copy.
     encoded_piece_count: u32,
-    is_copy_evicted: bool,
+    is_copy_withdrawn: bool,
 }
 
 impl Source {
     fn from_view(view: &dyn PlacementView, phone: &Phone, content: ContentId) -> Self {
         let offer = phone.completed_clips.iter().find(|clip| clip.content == content);
-        let (encoded_piece_count, is_copy_evicted) =
-            offer.map_or((0, false), |offer| (offer.piece_count, offer.is_evicted));
+        let (encoded_piece_count, is_copy_withdrawn) =
+            offer.map_or((0, false), |offer| (offer.piece_count, offer.is_withdrawn));
         match view.get_record(phone.id, content) {
             Some(record) => Self {
                 role: record.role,
                 prefix_length: record.prefix_length,
+                kept_length: record.kept_length,
                 retracted: record.retracted.into(),
                 encoded_piece_count,
-                is_copy_evicted,
+                is_copy_withdrawn,
             },
-            None => Self { encoded_piece_count, is_copy_evicted, ..Self::default() },
+            None => Self { encoded_piece_count, is_copy_withdrawn, ..Self::default() },
         }
     }
 
@@ -281,18 +282,55 @@ impl Clip {
     /// Replaces `pieces` with the cached and encoded pieces of `slot`. A piece that is both appears twice.
     pub fn list_held_pieces(&self, slot: PhoneSlot, pieces: &mut Vec<PieceIndex>) {
         let source = &self.sources[slot];
+        self.list_source_pieces(source, (source.prefix_length, source.encoded_piece_count), pieces);
+    }
+
+    fn list_source_pieces(
+        &self,
+        source: &Source,
+        (prefix_length, encoded_count): (u32, u32),
+        pieces: &mut Vec<PieceIndex>,
+    ) {
         pieces.clear();
-        if let Some(layout) = self.layout.as_ref().filter(|_| source.prefix_length > 0) {
-            list_pieces(layout, source.role, source.prefix_length, pieces);
+        if let Some(layout) = self.layout.as_ref().filter(|_| prefix_length > 0) {
+            list_pieces(layout, source.role, prefix_length, pieces);
             if !source.retracted.is_empty() || layout.placed_piece_count as usize > self.bus_piece_count {
                 pieces.retain(|piece| {
                     usize::from(*piece) < self.bus_piece_count && source.retracted.binary_search(piece).is_err()
                 });
             }
         }
-        pieces.extend(
-            (0..self.bus_piece_count.min(source.encoded_piece_count as usize)).map(|piece| piece as PieceIndex),
-        );
+        pieces.extend((0..self.bus_piece_count.min(encoded_count as usize)).map(|piece| piece as PieceIndex));
+    }
+
+    /// Returns for each piece how many of `phones` hold it and have withdrawn it. It is empty if none has.
+    fn count_withdrawing_holders(&self, phones: &[u64]) -> Vec<u32> {
+        let (mut counts, mut pieces) = (Vec::new(), Vec::new());
+        let has_withdrawal =
+            |(_, source): &(usize, &Source)| source.kept_length < source.prefix_length || source.is_copy_withdrawn;
+        for (slot, source) in self.sources.iter().enumerate().filter(has_withdrawal) {
+            if self.is_loaded && bits::contains(phones, slot) {
+                let encoded_count = if source.is_copy_withdrawn { 0 } else { source.encoded_piece_count };
+                self.list_source_pieces(source, (source.kept_length, encoded_count), &mut pieces);
+                let mut withdrawn = self.held_pieces.get_row(slot).to_vec();
+                pieces.iter().for_each(|&piece| bits::remove(&mut withdrawn, piece.into()));
+                counts.resize(self.bus_piece_count, 0);
+                bits::iterate(&withdrawn).for_each(|piece| counts[piece] += 1);
+            }
+        }
+        counts
+    }
+
+    /// Returns the pieces that every sharer that holds them has withdrawn, or `None` if there are no withdrawals.
+    pub fn collect_withdrawn_pieces(&self, phones: &PhoneTable) -> Option<Vec<u64>> {
+        let counts = Some(self.count_withdrawing_holders(phones.get_sharers())).filter(|counts| !counts.is_empty())?;
+        let mut withdrawn = vec![0; self.available.len()];
+        for (piece, (row, count)) in self.holders.rows().zip(counts).enumerate() {
+            if count > 0 && bits::count_common(row, phones.get_sharers()) <= count {
+                bits::insert(&mut withdrawn, piece);
+            }
+        }
+        Some(withdrawn)
     }
 
     pub fn load_side_information(&mut self, request: RequestSlot, phone: PhoneSlot, pieces: &mut Vec<PieceIndex>) {
@@ -332,17 +370,6 @@ impl Clip {
         }
     }
 
-    /// Returns the root of the summed squared deviations of the cached piece counts of `phones`, divided by their sum.
-    fn measure_cache_dispersion(&self, phones: &[u64]) -> f64 {
-        let (mut phone_count, mut sum, mut square_sum) = (0.0, 0.0, 0.0);
-        for piece_count in bits::iterate(phones).map(|slot| f64::from(self.sources[slot].count_cached_pieces())) {
-            phone_count += 1.0;
-            sum += piece_count;
-            square_sum += piece_count * piece_count;
-        }
-        if sum > 0.0 { (square_sum - sum * sum / phone_count).max(0.0).sqrt() / sum } else { 0.0 }
-    }
-
     pub fn invalidate_availability(&mut self) {
         self.refreshed_at = None;
     }
@@ -369,37 +396,29 @@ impl Clip {
         // A phone's uncached pieces are lost together, so they count only if there are many completed copies.
         let mut caching_sharers = phones.get_sharers().to_vec();
         bits::subtract(&mut caching_sharers, &self.uncached_holders);
-        let mut histogram = [0_u32; 32];
+        let (mut histogram, withdrawing_counts) =
+            (HolderHistogram::default(), self.count_withdrawing_holders(&caching_sharers));
         self.available.fill(0);
         for (piece, row) in self.holders.rows().enumerate() {
             let holder_count = bits::count_common(row, &caching_sharers) as usize;
             if holder_count > 0 || (uncached_holder_count > 0 && bits::intersects(row, phones.get_sharers())) {
-                histogram[holder_count.min(histogram.len() - 1)] += 1;
+                let kept_count =
+                    holder_count.saturating_sub(withdrawing_counts.get(piece).map_or(0, |&count| count as usize));
+                histogram.add_piece(kept_count);
                 bits::insert(&mut self.available, piece);
             }
         }
-        let available_count = f64::from(histogram.iter().sum::<u32>().max(1));
-        let get_mean = |function: &dyn Fn(i32) -> f64| {
-            (0..).zip(histogram).map(|(holder_count, count)| function(holder_count) * f64::from(count)).sum::<f64>()
-                / available_count
-        };
-        self.surviving_share = get_mean(&|holder_count| 1.0 - (1.0 - survival_probability).powi(holder_count));
-        // Unequal caches make the supply depend on which sharers survive.
-        let sole_copy_count = get_mean(&|holder_count| {
-            f64::from(holder_count) * (1.0 - survival_probability).powi((holder_count - 1).max(0))
-        });
-        let deviation = (survival_probability * (1.0 - survival_probability)).sqrt()
-            * self.measure_cache_dispersion(&caching_sharers)
-            * sole_copy_count;
-        self.surviving_share = (self.surviving_share - SUPPLY_DEVIATION_COUNT * deviation).max(0.0);
+        let mut dispersion = CacheDispersion::default();
+        bits::iterate(&caching_sharers).for_each(|slot| dispersion.add_cache(self.sources[slot].count_cached_pieces()));
+        self.surviving_share = estimate_surviving_share(&histogram, dispersion, survival_probability);
         let is_sharing_completed_copy = |&slot: &PhoneSlot| {
             let source = &self.sources[slot];
-            phones.is_sharer(slot) && !source.is_copy_evicted && source.encoded_piece_count > self.source_piece_count
+            phones.is_sharer(slot) && !source.is_copy_withdrawn && source.encoded_piece_count > self.source_piece_count
         };
         let completed_copy_count = bits::iterate(&self.uncached_holders).filter(is_sharing_completed_copy).count();
         if (1.0 - survival_probability).powi(completed_copy_count as i32) < NEGLIGIBLE_PROBABILITY {
             self.surviving_share = 1.0;
         }
-        self.mean_holder_count = get_mean(&f64::from);
+        self.mean_holder_count = histogram.compute_mean(f64::from);
     }
 }

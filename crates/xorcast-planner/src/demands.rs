@@ -98,8 +98,14 @@ impl Cell {
                     demands.push(direct);
                     continue;
                 }
-                let supply =
-                    bits::count_common_within(&request.unsent, &clip.available, clip.segments.get_mask(segment));
+                let count_supply =
+                    |available| bits::count_common_within(&request.unsent, available, clip.segments.get_mask(segment));
+                let kept_pieces = request.withdrawn_pieces.as_ref().map(|withdrawn| {
+                    Vec::from_iter(
+                        clip.available.iter().zip(withdrawn).map(|(available, withdrawn)| available & !withdrawn),
+                    )
+                });
+                let supply = count_supply(kept_pieces.as_ref().unwrap_or(&clip.available));
                 let is_supply_short = f64::from(supply) * direct.delivery_ratio < piece_count * SUPPLY_MARGIN;
                 let direct = Demand { is_supply_short, ..direct };
                 demands.push(self.apply_supply(direct, requester_counts[request.clip], supply.into()));

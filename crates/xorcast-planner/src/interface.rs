@@ -40,6 +40,8 @@ pub trait PlacementView {
 pub struct PlacementRecord<'a> {
     pub role: Role,
     pub prefix_length: u32,
+    /// The phone has withdrawn the rest of the prefix. It keeps that only for the requests that were admitted before.
+    pub kept_length: u32,
     /// In ascending order.
     pub retracted: &'a [PieceIndex],
 }

@@ -166,6 +166,8 @@ pub struct Request {
     pub segments: PerSegment<SegmentState>,
     /// Pieces of the whole code that the phone neither holds nor has been sent or granted.
     pub unsent: Vec<u64>,
+    /// The pieces that their holders had withdrawn at the admission. They can vanish, so they count as no supply.
+    pub withdrawn_pieces: Option<Vec<u64>>,
     /// The share of the pairable segments' remainder that [`crate::pairing`] has found XORs for.
     pub paired_share: f64,
     pub delivery_ratio: f64,
@@ -241,6 +243,7 @@ impl Request {
             stage: Stage::Admitted,
             segments: spec.segments.iter().enumerate().map(build_segment).collect(),
             unsent,
+            withdrawn_pieces: None,
             paired_share: 0.0,
             delivery_ratio,
             samples: ReceptionSamples::default(),

@@ -201,6 +201,9 @@ pub struct AssignmentEntry {
     pub encoding_hash: Hash,
     #[n(2)]
     pub piece_count: u32,
+    /// The role's part of the pieces from which a cell can rebuild the clip. At most `piece_count`.
+    #[n(3)]
+    pub min_piece_count: u32,
 }
 
 /// The pieces of one clip version that a phone has verified and synced: a prefix of its role's list, less exceptions.

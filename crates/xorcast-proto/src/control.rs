@@ -22,7 +22,7 @@ use crate::{
 pub const MAX_OPEN_REQUESTS_PER_PHONE: usize = 64;
 /// A phone offers at most this many completed clips, within [`fits_phone_size_limit`].
 pub const MAX_OFFERS_PER_PHONE: usize = 64;
-/// A [`PhoneStatus`] also lists up to [`MAX_OFFERS_PER_PHONE`] clips that the phone has evicted and will soon delete.
+/// A [`PhoneStatus`] also lists the clips that the phone has withdrawn and will soon delete.
 pub const MAX_OFFERS_PER_STATUS: usize = 2 * MAX_OFFERS_PER_PHONE;
 /// A phone keeps the newest this many pieces that it fetched for clips that it has not requested.
 pub const RELAY_BUFFER_PIECES: usize = 256;
@@ -61,6 +61,17 @@ pub enum PhoneMessage {
         is_full: bool,
         #[n(2)]
         holdings: Vec<Holding>,
+    },
+    /// To any one replica: the phone will shorten its prefixes to `lengths`. It replaces the previous withdrawal.
+    /// Repeated until `WithdrawalRecorded` answers, and then with the `age` of that answer until `EvictionPermitted`.
+    #[n(30)]
+    WithdrawPieces {
+        #[n(0)]
+        serial: u64,
+        #[n(1)]
+        lengths: Vec<(ContentId, u32)>,
+        #[n(2)]
+        age: Option<Duration>,
     },
     /// To every replica on connecting and on each change; to the sender of `Probe` or `Announce`.
     #[n(2)]
@@ -219,7 +230,7 @@ pub enum PhoneMessage {
 #[derive(Clone, Debug, PartialEq, Encode, Decode, IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
 pub enum CoordinatorMessage {
-    /// The phone's whole assignment. The phone evicts what is not in it.
+    /// The phone's whole assignment. The phone evicts what is not in it when it needs the space.
     #[n(0)]
     Assignment(#[n(0)] Box<Assignment>),
     /// Sent on connecting and on each change. A phone whose assignment is older sends `Enrol` again.
@@ -370,6 +381,24 @@ pub enum CoordinatorMessage {
         #[n(0)]
         id: u64,
     },
+    /// A majority has recorded the withdrawal, so new admissions ignore its pieces.
+    #[n(30)]
+    WithdrawalRecorded {
+        #[n(0)]
+        serial: u64,
+    },
+    /// No accepted request counts on the pieces of the withdrawal.
+    #[n(31)]
+    EvictionPermitted {
+        #[n(0)]
+        serial: u64,
+    },
+    /// No accepted request counts on the phone's withdrawn offers of `contents`.
+    #[n(32)]
+    ReleaseCopies {
+        #[n(0)]
+        contents: Vec<ContentId>,
+    },
 }
 
 impl PhoneMessage {
@@ -383,14 +412,6 @@ impl CoordinatorMessage {
     pub fn get_order(&self) -> Option<&Order> {
         match self {
             Self::Order(order) | Self::DelayedOrder { order, .. } => Some(order),
-            _ => None,
-        }
-    }
-
-    pub fn get_retired_contents(&self) -> Option<&[Range<ContentId>]> {
-        match self {
-            Self::Assignment(assignment) => Some(&assignment.retired_contents),
-            Self::ContentsRetired(notice) => Some(&notice.retired_contents),
             _ => None,
         }
     }
@@ -461,9 +482,9 @@ pub struct Assignment {
     #[cbor(n(3), with = "crate::cbor::known_elements")]
     pub entries: Vec<AssignmentEntry>,
     /// In the answer to `RefreshAssignment`, the piece counts of the versions before `first_live_content`, instead of
-    /// their entries. They are a tenth of the size, and tell the phone what to evict but not how to download.
+    /// their entries. They are a tenth of the size, and tell the phone what it can evict or lacks, but not how to download.
     #[n(4)]
-    pub kept_lengths: Vec<(ContentId, u32)>,
+    pub kept_lengths: Vec<KeptLength>,
     /// The clip versions that were replaced or taken down and have left the allocation. The phone deletes its copies.
     #[n(5)]
     pub retired_contents: Vec<Range<ContentId>>,
@@ -476,6 +497,17 @@ pub struct Assignment {
     /// The [`EnrolmentOptions::serial`] of the request that this answers.
     #[n(8)]
     pub enrolment_serial: u64,
+}
+
+/// The counts of an [`AssignmentEntry`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct KeptLength {
+    #[n(0)]
+    pub content: ContentId,
+    #[n(1)]
+    pub piece_count: u32,
+    #[n(2)]
+    pub min_piece_count: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -510,7 +542,13 @@ impl Assignment {
     pub fn omit_old_entries(&mut self) {
         let is_old = |entry: &mut AssignmentEntry| Some(entry.layout.content) < self.first_live_content;
         let old_entries = self.entries.extract_if(.., is_old);
-        self.kept_lengths.extend(old_entries.map(|entry| (entry.layout.content, entry.piece_count)));
+        self.kept_lengths.extend(old_entries.map(
+            |AssignmentEntry { layout, piece_count, min_piece_count, .. }| KeptLength {
+                content: layout.content,
+                piece_count,
+                min_piece_count,
+            },
+        ));
         self.entries.shrink_to_fit();
     }
 }
@@ -538,9 +576,9 @@ pub struct ClipOffer {
     pub content: ContentId,
     #[n(1)]
     pub piece_count: u32,
-    /// The phone deletes the clip one deadline after its last order, so admission must not count on its survival.
+    /// The phone deletes the clip after `ReleaseCopies`, so new admissions ignore it.
     #[n(2)]
-    pub is_evicted: bool,
+    pub is_withdrawn: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -74,7 +74,7 @@ pub fn compute_upper_bound(workload: &Workload, scheme: Scheme) -> Result<UpperB
         return Err(BoundError::UnsupportedRequests);
     }
     let parameters = workload.get_venue_parameters(scheme);
-    let allocation = allocate_storage(&parameters, &list_forecasts(workload, &parameters), None);
+    let allocation = allocate_storage(&parameters, &list_forecasts(workload, &parameters), &[]);
     let build_program = |cell| groups::build_cell_program(workload, &parameters, &allocation, CellId(cell));
     let cells = (0..parameters.cell_count).into_par_iter().map(build_program).collect::<Result<Vec<_>, _>>()?;
     let to_piece_rate = |mbit_s| to_bytes_per_second(mbit_s) / parameters.geometry.piece_bytes() as f64;

@@ -146,30 +146,17 @@ impl OpenRequests {
         let command = Command::Admit { request: id, clip_id: request.clip_id.clone(), content, deadline, booking };
         let serial = context.allocate_proposal_serial();
         context.propose_command(serial, command.clone());
-        request.proposal = Some(Proposal {
-            serial,
-            command,
-            retry_at: context.now + PROPOSAL_RETRY_INTERVAL,
-            version,
-            record_limit_revision: context.state.get_record_limit_revision(),
-        });
+        request.proposal = Some(Proposal { serial, command, retry_at: context.now + PROPOSAL_RETRY_INTERVAL, version });
     }
 
     pub(super) fn handle_admission_commit(&mut self, context: &mut Context, serial: u64, response: Response) {
-        let Some((id, version, priced_revision)) = self.pending_requests.iter().find_map(|(&id, request)| {
+        let Some((id, version)) = self.pending_requests.iter().find_map(|(&id, request)| {
             let proposal = request.proposal.as_ref().filter(|proposal| proposal.serial == serial)?;
-            Some((id, proposal.version.clone(), proposal.record_limit_revision))
+            Some((id, proposal.version.clone()))
         }) else {
             return;
         };
-        let is_price_outdated =
-            context.state.get_record_limit_revision().is_some_and(|revision| Some(revision) != priced_revision);
         match (response, version) {
-            // An allocation that was committed before the request can have removed the pieces on which it counted.
-            (Response::Admitted, Some(version)) if is_price_outdated => {
-                self.planner.close_request(id);
-                self.admit_version(context, id, Some(version));
-            }
             (Response::Admitted, Some(version)) => self.activate_request(context, id, version),
             (Response::VersionChanged(current), _) => {
                 self.planner.close_request(id);

@@ -37,8 +37,6 @@ pub(super) struct Proposal {
     pub(super) retry_at: Timestamp,
     /// The version for which the planner has reserved capacity.
     pub(super) version: Option<ClipVersion>,
-    /// [`crate::VenueState::get_record_limit_revision`] when the request was priced.
-    pub(super) record_limit_revision: Option<u64>,
 }
 
 pub(super) fn build_request_spec(id: RequestId, version: &ClipVersion, deadline: Timestamp) -> RequestSpec {

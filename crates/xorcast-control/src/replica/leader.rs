@@ -2,10 +2,9 @@
 //!
 //! Two replicas that both believe that they lead do no harm, because the state rejects an outdated allocation.
 
-use std::ops::Range;
 use std::time::Duration;
 
-use xorcast_proto::{ContentId, Timestamp, VenueParameters};
+use xorcast_proto::{Timestamp, VenueParameters};
 
 use super::proposals::ProposalQueue;
 use crate::{AllocationUpdate, Command, Output, VenueState};
@@ -29,10 +28,8 @@ pub(super) struct LeaderDuties {
     outdated_since: Option<Timestamp>,
     is_optimizing: bool,
     next_optimization_at: Timestamp,
-    /// When an allocation that is still outdated is repeated, so that phones delete the retired versions.
-    repetition_due_at: Option<Timestamp>,
-    /// The base revision of the last repetition, and the versions that were retired then.
-    last_repetition: (u64, Vec<Range<ContentId>>),
+    /// The time at which a burst no longer defers the outdated allocation.
+    deferral_ends_at: Option<Timestamp>,
 }
 
 impl LeaderDuties {
@@ -66,25 +63,18 @@ impl LeaderDuties {
         if state.get_earliest_deadline().is_some_and(|deadline| now - deadline > 2 * REQUEST_RETENTION) {
             proposals.propose_command(Command::ExpireRequests { deadline_before: now - REQUEST_RETENTION }, outputs);
         }
-        let is_deferred = state.is_allocation_deferred();
         let is_outdated = state.needs_allocation();
-        // Requests that continue beyond the forecast burst can defer the allocation without limit.
+        // Requests can continue beyond the forecast burst without limit.
         let burst_end = now + Duration::from_secs_f64(parameters.forecast_burst_s);
-        self.repetition_due_at = is_outdated.then(|| self.repetition_due_at.unwrap_or(burst_end));
-        if is_deferred && self.repetition_due_at.take_if(|due_at| now >= *due_at).is_some() {
-            let (revision, retired_contents) = (state.get_allocation_revision(), state.list_retired_contents());
-            let is_announced = revision != self.last_repetition.0 && retired_contents == self.last_repetition.1;
-            if revision > 0 && !is_announced {
-                self.last_repetition = (revision, retired_contents);
-                proposals.propose_command(state.repeat_allocation(), outputs);
-            }
-        }
+        self.deferral_ends_at = is_outdated.then(|| self.deferral_ends_at.unwrap_or(burst_end));
+        let is_deferred = (state.is_in_burst() && self.deferral_ends_at.is_some_and(|time| now < time))
+            || state.has_unallocated_retired_request();
         self.outdated_since = (is_outdated && !is_deferred).then(|| self.outdated_since.unwrap_or(now));
         let is_due =
             |since| now - self.catalog_changed_at >= CATALOG_QUIET_INTERVAL || now - since >= MAX_ALLOCATION_DELAY;
         if self.outdated_since.is_some_and(is_due) && !self.is_optimizing && now >= self.next_optimization_at {
             self.is_optimizing = true;
-            self.outdated_since = None;
+            (self.outdated_since, self.deferral_ends_at) = (None, None);
             outputs.push(Output::Optimize(Box::new(state.create_allocation_job(parameters))));
         }
     }

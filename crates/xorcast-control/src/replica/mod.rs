@@ -5,6 +5,7 @@
 mod assignments;
 mod commit_monitor;
 mod detector;
+mod evictions;
 mod leader;
 mod lost_connections;
 mod notification_pass;
@@ -14,11 +15,13 @@ mod proposals;
 mod reports;
 mod retirements;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use assignments::{AssignmentService, Enrolment, answer_enrolment};
 pub(crate) use commit_monitor::CommitStatus;
 use detector::FailureDetector;
+use evictions::{EvictionQuery, permit_evictions};
 use leader::LeaderDuties;
 pub(crate) use lost_connections::LostConnectionBatch;
 use origin_monitor::OriginMonitor;
@@ -40,6 +43,8 @@ pub struct Replica {
     origin_monitor: OriginMonitor,
     reports: ReportBatcher,
     retirements: RetirementNotifier,
+    /// Those since the last heartbeat.
+    eviction_queries: BTreeMap<PhoneId, EvictionQuery>,
 }
 
 impl Replica {
@@ -55,6 +60,7 @@ impl Replica {
             origin_monitor: OriginMonitor::new(now),
             reports: ReportBatcher::default(),
             retirements: RetirementNotifier::default(),
+            eviction_queries: BTreeMap::new(),
         }
     }
 
@@ -143,10 +149,13 @@ impl Replica {
         self.assignments.handle_tick(now, &self.config, state, outputs);
         let is_overloaded = self.is_overloaded(now);
         self.assignments.notify_phones(state, is_overloaded, outputs);
-        // An outdated state can lack a request that has been reopened.
-        match self.detector.is_available && self.detector.has_majority(now) {
-            true => self.retirements.notify_phones(now, state, &mut self.assignments, is_overloaded, outputs),
-            false => self.retirements = RetirementNotifier::default(),
+        let eviction_queries = std::mem::take(&mut self.eviction_queries).into_iter();
+        // An outdated state can lack a request that has been admitted or reopened.
+        if self.detector.is_available && self.detector.has_majority(now) {
+            self.retirements.notify_phones(now, state, &mut self.assignments, is_overloaded, outputs);
+            permit_evictions(now, self.config.parameters.get_deadline(), state, eviction_queries, outputs);
+        } else {
+            self.retirements = RetirementNotifier::default();
         }
         self.reports.handle_tick(now, &self.config, state, &mut self.proposals, outputs);
         if self.detector.is_leader {
@@ -210,6 +219,13 @@ impl Replica {
             PhoneMessage::ReportPlacement { sequence, is_full, holdings } => {
                 Command::RecordPlacement { phone, sequence, is_full, holdings }
             }
+            PhoneMessage::WithdrawPieces { serial, lengths, age: Some(age) }
+                if state.has_withdrawal(phone, &lengths) =>
+            {
+                self.eviction_queries.insert(phone, EvictionQuery { serial, lengths, withdrawn_at: now - age });
+                return;
+            }
+            PhoneMessage::WithdrawPieces { serial, lengths, .. } => Command::WithdrawPieces { phone, serial, lengths },
             // A replica that is catching up does not know the catalog.
             PhoneMessage::ReportRequests { sequence, reports, min_sent_at } if self.detector.is_available => {
                 return self
@@ -245,6 +261,9 @@ impl Replica {
                     _ => CoordinatorMessage::PlacementRejected { sequence },
                 };
                 outputs.push(Output::Phone { phone, message });
+            }
+            Some((phone, Command::WithdrawPieces { serial, .. })) if response == Response::Done => {
+                outputs.push(Output::Phone { phone, message: CoordinatorMessage::WithdrawalRecorded { serial } });
             }
             _ => {}
         }

@@ -9,7 +9,6 @@ use xorcast_planner::PlacementView;
 use xorcast_proto::{ContentId, Layout, VenueParameters};
 
 use super::VenueState;
-use super::assigned_lengths::AssignedLengthCache;
 use super::catalog::VersionEntry;
 use crate::{AllocationUpdate, Command, CommandError, Phase};
 
@@ -22,8 +21,6 @@ pub(super) struct CommittedAllocation {
     pub(super) update: AllocationUpdate,
     /// Indexes into the allocation's clips.
     pub(super) clip_indexes: FxHashMap<ContentId, u32>,
-    #[serde(skip)]
-    pub(super) assigned_lengths: AssignedLengthCache,
 }
 
 impl CommittedAllocation {
@@ -32,36 +29,29 @@ impl CommittedAllocation {
     }
 }
 
-/// The optimizer's input.
+/// The optimizer's input. It has nothing of the committed allocation but layouts.
 #[derive(Debug)]
 pub struct AllocationJob {
     parameters: VenueParameters,
     clips: Vec<ClipForecast>,
-    /// Some phone may have stored pieces, so the layouts must not change.
-    has_enrolled_phones: bool,
-    /// These never change, because a restore can have lost the enrolments of phones that have their pieces.
-    restored_layouts: FxHashMap<ContentId, Layout>,
-    /// The versions with open requests. An update that shrinks one is rejected.
-    requested: BTreeSet<ContentId>,
-    /// Holds the previous allocation.
-    update: AllocationUpdate,
+    /// For a top-up, the versions from before the match with the editors' forecast.
+    prematch_clips: Option<Vec<ClipForecast>>,
+    frozen_layouts: Vec<Layout>,
+    /// The retired versions with open requests. They get no storage, and planners need their layouts.
+    retired_clips: Vec<ClipAllocation>,
+    base_revision: u64,
+    catalog_revision: u64,
 }
 
 impl AllocationJob {
     pub(crate) fn compute_update(self) -> Box<AllocationUpdate> {
-        let previous = &self.update.allocation;
-        let mut allocation = if self.update.is_top_up {
-            allocate_top_up(&self.parameters, &self.clips, previous, &self.requested)
-        } else if self.has_enrolled_phones || self.restored_layouts.is_empty() {
-            allocate_storage(&self.parameters, &self.clips, self.has_enrolled_phones.then_some(previous))
-        } else {
-            // The limit on downloads also protects phones whose enrolments are lost, but must not keep a larger quota empty.
-            previous.revise_with_quota_increase(&self.parameters, &self.clips)
+        let Self { parameters, clips, prematch_clips, frozen_layouts, base_revision, catalog_revision, .. } = self;
+        let mut allocation = match &prematch_clips {
+            Some(prematch_clips) => allocate_top_up(&parameters, &clips, prematch_clips, &frozen_layouts),
+            None => allocate_storage(&parameters, &clips, &frozen_layouts),
         };
-        for clip in &mut allocation.clips {
-            clip.layout = *self.restored_layouts.get(&clip.layout.content).unwrap_or(&clip.layout);
-        }
-        Box::new(AllocationUpdate { allocation, ..self.update })
+        allocation.clips.extend(self.retired_clips);
+        Box::new(AllocationUpdate { allocation, base_revision, catalog_revision, is_top_up: prematch_clips.is_some() })
     }
 }
 
@@ -74,11 +64,10 @@ impl VenueState {
         self.allocation.revision
     }
 
-    /// Returns whether the allocation reflects the current catalog, forecast, phase and download limit.
+    /// Returns whether the allocation reflects the current catalog, forecast and phase.
     pub fn is_allocation_current(&self) -> bool {
         let update = &self.allocation.update;
-        let is_provisional = update.is_top_up || update.allocation.can_continue_revision();
-        update.catalog_revision == self.catalog.revision && !(is_provisional && self.phase == Phase::Placement)
+        update.catalog_revision == self.catalog.revision && !(update.is_top_up && self.phase == Phase::Placement)
     }
 
     /// Runs the optimizer at once, for a driver that prepares a state without running a [`crate::Replica`].
@@ -86,14 +75,8 @@ impl VenueState {
         Command::SetAllocation(self.create_allocation_job(parameters).compute_update())
     }
 
-    /// Returns a command that changes only the allocation's revision, so that every phone asks for its assignment.
-    pub(crate) fn repeat_allocation(&self) -> Command {
-        let update = AllocationUpdate { base_revision: self.allocation.revision, ..self.allocation.update.clone() };
-        Command::SetAllocation(Box::new(update))
-    }
-
-    /// A new allocation waits for the end of a burst. It would send every phone an assignment and evict pieces, while
-    /// the origin has no capacity to fill their space.
+    /// A new allocation waits for the end of a burst. It would send every phone an assignment, while
+    /// neither the bus nor the origin has capacity for a fill.
     pub(crate) fn is_in_burst(&self) -> bool {
         // A closed match gets no further requests, so it can wait for the last one.
         let phone_count = if self.phase == Phase::Closed { 0 } else { self.count_enrolled_phones() };
@@ -116,44 +99,41 @@ impl VenueState {
         retired.any(|content| self.open_requests.values().all(|request| request.content != content))
     }
 
-    /// A retired version stays allocated while it has open requests, so that phones do not evict it from under them.
+    /// Phones may have stored pieces by a frozen layout. A restore can have lost their enrolments.
+    fn is_layout_frozen(&self, content: ContentId) -> bool {
+        self.count_enrolled_phones() > 0 || self.is_content_restored(content)
+    }
+
     pub(crate) fn create_allocation_job(&self, parameters: &VenueParameters) -> AllocationJob {
-        let requested: BTreeSet<_> = self.open_requests.values().map(|request| request.content).collect();
-        let is_in_use = |content| requested.contains(&content) && self.allocation.get_clip(content).is_some();
-        let is_top_up = self.phase == Phase::Live && self.allocation.revision > 0;
-        let get_weight = |content, entry: &VersionEntry| match (is_top_up, entry.is_retired) {
-            (false, _) => entry.forecast_weight,
-            (true, false) => self.get_forecast_share(content),
-            (true, true) => entry.forecast_weight / self.catalog.weight_sum,
+        let build_forecast = |(&content, entry): (_, &VersionEntry)| ClipForecast {
+            content,
+            encoding_hash: xorcast_coding::hash_encoding(&entry.version.manifest.payload),
+            rendition: entry.version.rendition,
+            source_piece_count: entry.version.manifest.payload.source_piece_count,
+            forecast_weight: entry.forecast_weight,
         };
-        let mut clips: Vec<_> = (self.catalog.versions.iter())
-            .filter(|&(&content, entry)| !entry.is_retired || is_in_use(content))
-            .map(|(&content, entry)| ClipForecast {
-                content,
-                encoding_hash: xorcast_coding::hash_encoding(&entry.version.manifest.payload),
-                rendition: entry.version.rendition,
-                source_piece_count: entry.version.manifest.payload.source_piece_count,
-                forecast_weight: get_weight(content, entry),
-            })
-            .collect();
+        let mut clips: Vec<_> =
+            self.catalog.versions.iter().filter(|(_, entry)| !entry.is_retired).map(build_forecast).collect();
         clips.sort_unstable_by_key(|clip| clip.content);
-        let update = AllocationUpdate {
-            allocation: self.get_allocation().clone(),
-            base_revision: self.allocation.revision,
-            catalog_revision: self.catalog.revision,
-            is_top_up,
-        };
-        let layouts = self.get_allocation().clips.iter().map(|clip| (clip.layout.content, clip.layout));
-        let restored_layouts: FxHashMap<_, _> =
-            layouts.filter(|&(content, _)| self.is_content_restored(content)).collect();
-        let has_enrolled_phones = self.count_enrolled_phones() > 0;
+        let is_top_up = self.phase == Phase::Live && self.allocation.revision > 0;
+        let prematch_clips =
+            is_top_up.then(|| clips[..clips.partition_point(|clip| clip.content < self.first_live_content)].to_vec());
+        if is_top_up {
+            clips.iter_mut().for_each(|clip| clip.forecast_weight = self.get_forecast_share(clip.content));
+        }
+        let layouts = self.get_allocation().clips.iter().map(|clip| clip.layout);
+        let is_retired = |content: &ContentId| self.catalog.versions.get(content).is_some_and(|entry| entry.is_retired);
+        let retired_contents: BTreeSet<_> =
+            self.open_requests.values().map(|request| request.content).filter(is_retired).collect();
+        let retired_clips = retired_contents.into_iter().filter_map(|content| self.allocation.get_clip(content));
         AllocationJob {
             parameters: parameters.clone(),
             clips,
-            has_enrolled_phones,
-            restored_layouts,
-            requested,
-            update,
+            prematch_clips,
+            frozen_layouts: layouts.filter(|layout| self.is_layout_frozen(layout.content)).collect(),
+            retired_clips: retired_clips.map(|&clip| ClipAllocation { millipiece_count: 0, ..clip }).collect(),
+            base_revision: self.allocation.revision,
+            catalog_revision: self.catalog.revision,
         }
     }
 
@@ -161,27 +141,15 @@ impl VenueState {
         let clips = &update.allocation.clips;
         let changes_frozen_layout = |clip: &ClipAllocation| {
             self.allocation.get_clip(clip.layout.content).is_some_and(|current| current.layout != clip.layout)
-                && (self.count_enrolled_phones() > 0 || self.is_content_restored(clip.layout.content))
-        };
-        let evicts_requested_pieces = |clip: &ClipAllocation| {
-            let content = clip.layout.content;
-            self.allocation.get_clip(content).is_some_and(|current| clip.millipiece_count < current.millipiece_count)
-                && self.open_requests.values().any(|request| request.content == content)
+                && self.is_layout_frozen(clip.layout.content)
         };
         // The first phone can have enrolled while the optimizer ran.
-        if update.base_revision != self.allocation.revision
-            || clips.iter().any(evicts_requested_pieces)
-            || clips.iter().any(changes_frozen_layout)
-        {
+        if update.base_revision != self.allocation.revision || clips.iter().any(changes_frozen_layout) {
             return Err(CommandError::StaleAllocation { base_revision: update.base_revision });
         }
         let clip_indexes = clips.iter().map(|clip| clip.layout.content).zip(0..).collect();
-        self.allocation = CommittedAllocation {
-            revision: update.base_revision + 1,
-            update: update.clone(),
-            clip_indexes,
-            assigned_lengths: Default::default(),
-        };
+        self.allocation =
+            CommittedAllocation { revision: update.base_revision + 1, update: update.clone(), clip_indexes };
         Ok(())
     }
 }

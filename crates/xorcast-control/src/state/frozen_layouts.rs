@@ -37,6 +37,5 @@ impl VenueState {
             (clips[index as usize].layout, has_changed) = (layout, true);
         }
         self.allocation.revision += u64::from(has_changed);
-        self.allocation.assigned_lengths = Default::default();
     }
 }

@@ -5,7 +5,6 @@
 
 mod allocation;
 mod api_writes;
-mod assigned_lengths;
 mod attendance;
 mod catalog;
 mod clock_steps;
@@ -25,6 +24,7 @@ mod reopening;
 mod restoration;
 mod staged_parts;
 mod totals;
+mod withdrawals;
 mod write_revisions;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -178,6 +178,7 @@ impl VenueState {
                 self.phones.record_placement(&self.catalog, phone, sequence, is_full, holdings)?;
                 self.record_changed_phone(phone);
             }
+            Command::WithdrawPieces { phone, ref lengths, .. } => self.withdraw_pieces(phone, lengths)?,
             Command::Admit { request, ref clip_id, content, deadline, booking } => {
                 return Ok(self.admit_request(request, clip_id, content, deadline, booking));
             }
@@ -247,9 +248,6 @@ impl VenueState {
             }
             self.staged_parts.clear_parts();
             self.purge_versions();
-        }
-        if phase == Phase::Live {
-            self.allocation.update.allocation.reset_download_limit();
         }
     }
 
@@ -376,10 +374,10 @@ impl PlacementView for VenueState {
         let (entry, slot) = (self.phones.entries.get(&phone)?, self.catalog.versions.get(&content)?.slot);
         // A phone can report any length.
         let prefix_length = entry.get_prefix_length(slot).min(self.get_layout(content)?.placed_piece_count);
-        let prefix_length = prefix_length.min(self.get_record_limit(entry, content).unwrap_or(u32::MAX));
         (prefix_length > 0).then(|| PlacementRecord {
             role: entry.role,
             prefix_length,
+            kept_length: entry.get_kept_length(slot).min(prefix_length),
             retracted: entry.get_retracted(slot),
         })
     }

@@ -33,11 +33,19 @@ pub(super) struct PhoneEntry {
     /// A little-endian `u16` for each slot; absent ones are 0.
     pub(super) prefix_lengths: Bytes,
     pub(super) retracted: BTreeMap<Slot, Vec<PieceIndex>>,
+    /// The lengths beyond which the phone has withdrawn its pieces. Each is below the recorded one.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(super) kept_lengths: BTreeMap<Slot, u32>,
 }
 
 impl PhoneEntry {
     pub(super) fn get_prefix_length(&self, slot: Slot) -> u32 {
         self.prefix_lengths.as_chunks().0.get(slot as usize).map_or(0, |&bytes| u16::from_le_bytes(bytes).into())
+    }
+
+    /// Returns the length of the prefix on which a new admission can count.
+    pub(super) fn get_kept_length(&self, slot: Slot) -> u32 {
+        self.kept_lengths.get(&slot).copied().unwrap_or_else(|| self.get_prefix_length(slot))
     }
 
     pub(super) fn get_retracted(&self, slot: Slot) -> &[PieceIndex] {
@@ -58,6 +66,9 @@ impl PhoneEntry {
             } else if prefix_length > 0 && !retracted.is_empty() {
                 retracted_count += retracted.len();
                 self.retracted.insert(slot, retracted.to_vec());
+            }
+            if self.kept_lengths.get(&slot).is_some_and(|&kept_length| kept_length >= prefix_length) {
+                self.kept_lengths.remove(&slot);
             }
             prefix_lengths.resize(prefix_lengths.len().max(slot as usize + 1), [0; 2]);
             holder_counts.resize(holder_counts.len().max(slot as usize + 1), 0);

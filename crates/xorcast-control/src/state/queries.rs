@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use xorcast_api::{Clip, PhonePlacement, PlacementProgress};
-use xorcast_placement::{ClipAllocation, exceeds_rounding, is_live_fill_finished};
+use xorcast_placement::ClipAllocation;
 use xorcast_proto::{Assignment, AssignmentEntry, CellId, ContentId, Holding, PhoneId, Role};
 
 use super::VenueState;
@@ -178,14 +178,14 @@ impl VenueState {
         assignment.iter().map(count_missing).sum()
     }
 
-    /// Returns whether the records of `phone` lack more of an entry of `assignment` than rounding explains.
-    fn has_unfilled_entry(&self, phone: PhoneId, assignment: &[AssignmentEntry]) -> bool {
+    /// Returns whether the records of `phone` lack the rebuild minimum of an entry of `assignment`.
+    fn has_entry_below_minimum(&self, phone: PhoneId, assignment: &[AssignmentEntry]) -> bool {
         let records = self.phones.entries.get(&phone);
         assignment.iter().any(|entry| {
             let version = self.catalog.versions.get(&entry.layout.content).filter(|version| !version.is_retired);
-            records.zip(version).is_some_and(|(records, version)| {
-                exceeds_rounding(records.get_prefix_length(version.slot), entry.piece_count)
-            })
+            records
+                .zip(version)
+                .is_some_and(|(records, version)| records.get_prefix_length(version.slot) < entry.min_piece_count)
         })
     }
 
@@ -195,6 +195,11 @@ impl VenueState {
             allocation_revision: self.allocation.revision,
             is_allocation_current: self.is_allocation_current(),
             enrolled_phone_count: self.list_expected_phones().count(),
+            unplaced_clip_count: self
+                .catalog
+                .list_current()
+                .filter(|clip| self.phones.count_holders(clip.slot) == 0)
+                .count(),
             ..PlacementProgress::default()
         };
         let mut phones: Vec<_> =
@@ -209,12 +214,11 @@ impl VenueState {
             let assigned_count = count_pieces(&assignment);
             let (prematch_entries, other_entries): (Vec<_>, Vec<_>) = (assignment.into_iter())
                 .partition(|entry| self.is_match_in_progress() && entry.layout.content < self.first_live_content);
-            let prematch_count = count_pieces(&prematch_entries);
             for &(_, phone) in group {
                 let [prematch_missing_count, other_missing_count] =
                     [&prematch_entries, &other_entries].map(|entries| self.count_missing_pieces(phone, entries));
-                let is_finished = is_live_fill_finished(prematch_count - prematch_missing_count, prematch_count)
-                    && (prematch_missing_count == 0 || !self.has_unfilled_entry(phone, &prematch_entries));
+                let is_finished =
+                    prematch_missing_count == 0 || !self.has_entry_below_minimum(phone, &prematch_entries);
                 progress.assigned_piece_count += assigned_count;
                 progress.recorded_piece_count += assigned_count - prematch_missing_count - other_missing_count;
                 progress.complete_phone_count += usize::from(is_finished && other_missing_count == 0);

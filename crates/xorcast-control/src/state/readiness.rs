@@ -1,11 +1,11 @@
 //! Which clips each cell could rebuild from the committed records.
 //!
-//! With refusal share `q`, a piece with `t` holders is available with probability `1 - q^t`. The sum over the pieces
-//! is the expected supply of distinct pieces. As in admission, it must cover each segment after the bus's loss.
+//! It uses admission's lower estimate of the distinct pieces that the sharers hold, without withdrawn ones. As in
+//! admission, they must cover each segment after the bus's loss.
 
 use std::collections::BTreeMap;
 
-use xorcast_admission::compute_piece_yield;
+use xorcast_admission::{CacheDispersion, HolderHistogram, compute_piece_yield, estimate_surviving_share};
 use xorcast_api::{CellReadiness, Coverage, Readiness};
 use xorcast_placement::list_pieces;
 use xorcast_planner::PlacementView;
@@ -15,9 +15,8 @@ use super::VenueState;
 use super::catalog::Slot;
 use super::phones::PhoneEntry;
 
-/// A clip counts as rebuildable if less than this share of each segment is expected to be missing. For a clip that
-/// phones store whole, this is the probability that none of them shares.
-const MAX_EXPECTED_DEFICIT_SHARE: f64 = 0.01;
+/// A clip that phones store whole counts as rebuildable if it is less probable than this that none of them shares.
+const MAX_REFUSAL_PROBABILITY: f64 = 0.01;
 
 /// The holders of one clip in one cell.
 #[derive(Clone)]
@@ -26,6 +25,7 @@ struct Supply {
     whole_holder_count: i32,
     /// For each piece, its holders among the other phones.
     holder_counts: Vec<u8>,
+    dispersion: CacheDispersion,
 }
 
 struct SegmentPieces {
@@ -33,22 +33,18 @@ struct SegmentPieces {
     placed_pieces: Vec<PieceIndex>,
 }
 
-/// Element `t` is the probability that one of `t` holders shares.
-struct Availability([f64; 256]);
-
-impl Availability {
-    fn new(refusal_share: f64) -> Self {
-        Self(std::array::from_fn(|holder_count| 1.0 - refusal_share.powi(holder_count as i32)))
-    }
-
-    fn is_rebuildable(&self, supply: &Supply, segments: &[SegmentPieces], piece_yield: f64) -> bool {
-        let compute_deficit_share = |segment: &SegmentPieces| {
-            let holder_counts = segment.placed_pieces.iter().map(|&piece| supply.holder_counts[usize::from(piece)]);
-            let expected_count: f64 = holder_counts.map(|count| self.0[usize::from(count)]).sum();
-            1.0 - expected_count * piece_yield / f64::from(segment.source_piece_count)
+impl Supply {
+    fn is_rebuildable(&self, segments: &[SegmentPieces], refusal_share: f64, piece_yield: f64) -> bool {
+        let is_covered = |segment: &SegmentPieces| {
+            let mut histogram = HolderHistogram::default();
+            segment
+                .placed_pieces
+                .iter()
+                .for_each(|&piece| histogram.add_piece(self.holder_counts[usize::from(piece)].into()));
+            let share = estimate_surviving_share(&histogram, self.dispersion, 1.0 - refusal_share);
+            (share * segment.placed_pieces.len() as f64 * piece_yield).round() >= f64::from(segment.source_piece_count)
         };
-        let deficit_share = segments.iter().map(compute_deficit_share).fold(0.0, f64::max);
-        deficit_share * (1.0 - self.0[1]).powi(supply.whole_holder_count) < MAX_EXPECTED_DEFICIT_SHARE
+        refusal_share.powi(self.whole_holder_count) < MAX_REFUSAL_PROBABILITY || segments.iter().all(is_covered)
     }
 }
 
@@ -57,7 +53,7 @@ impl VenueState {
     pub fn get_readiness(&self, parameters: &VenueParameters) -> Readiness {
         let forecast_refusal_share = parameters.forecast_refusal_share;
         let tolerated_refusal_share = 1.0 - (1.0 - forecast_refusal_share) * (1.0 - parameters.tolerated_sharer_loss);
-        let availabilities = [forecast_refusal_share, tolerated_refusal_share].map(Availability::new);
+        let refusal_shares = [forecast_refusal_share, tolerated_refusal_share];
         let piece_yield = compute_piece_yield(1.0 - parameters.bus_loss, parameters.geometry.stripe_count);
         let create_cell = |index| CellReadiness {
             cell: CellId(index),
@@ -84,9 +80,9 @@ impl VenueState {
             });
             for (index, cell) in cells.iter_mut().enumerate() {
                 let coverages = [&mut cell.at_forecast_refusals, &mut cell.at_tolerated_refusals];
-                for (coverage, availability) in coverages.into_iter().zip(&availabilities) {
+                for (coverage, refusal_share) in coverages.into_iter().zip(refusal_shares) {
                     if supplies.as_ref().is_some_and(|(supplies, segments)| {
-                        availability.is_rebuildable(&supplies[index], segments, piece_yield)
+                        supplies[index].is_rebuildable(segments, refusal_share, piece_yield)
                     }) {
                         coverage.rebuildable_clip_count += 1;
                         coverage.rebuildable_request_share += request_share;
@@ -118,13 +114,13 @@ fn count_holders(
     phones_by_role: &BTreeMap<Role, Vec<&PhoneEntry>>,
     cell_count: usize,
 ) -> Vec<Supply> {
-    let mut supplies =
-        vec![Supply { whole_holder_count: 0, holder_counts: vec![0; layout.placed_piece_count as usize] }; cell_count];
+    let (holder_counts, dispersion) = (vec![0; layout.placed_piece_count as usize], CacheDispersion::default());
+    let mut supplies = vec![Supply { whole_holder_count: 0, holder_counts, dispersion }; cell_count];
     let (mut pieces, mut lengths) = (Vec::new(), Vec::new());
     for (&role, phones) in phones_by_role {
         pieces.clear();
         // A separate loop lets the cache misses overlap.
-        lengths.extend(phones.iter().map(|phone| phone.get_prefix_length(slot).min(layout.placed_piece_count)));
+        lengths.extend(phones.iter().map(|phone| phone.get_kept_length(slot).min(layout.placed_piece_count)));
         for (phone, length) in phones.iter().zip(lengths.drain(..)) {
             let supply = &mut supplies[phone.ticket_cell.0 as usize];
             let retracted = phone.get_retracted(slot);
@@ -132,6 +128,7 @@ fn count_holders(
                 supply.whole_holder_count += 1;
                 continue;
             }
+            supply.dispersion.add_cache(length.saturating_sub(retracted.len() as u32));
             if pieces.len() < length as usize {
                 pieces.clear();
                 list_pieces(layout, role, length, &mut pieces);

@@ -1,5 +1,6 @@
 //! Tests of the coordinator's state machines on a virtual clock.
 
+mod allocation;
 mod api_writes;
 mod attendance;
 mod batch_forecasts;

@@ -164,6 +164,9 @@ impl Phone {
             CoordinatorMessage::SuspectSenders { senders } => return self.suspect_senders(now, &senders, outputs),
             CoordinatorMessage::RequestsRecorded { sequence } => return self.reporter.handle_recorded(now, sequence),
             CoordinatorMessage::RepeatReports { sent_at } => return self.reporter.schedule_repetition(now, sent_at),
+            CoordinatorMessage::ReleaseCopies { contents } => {
+                return self.delete_released_copies(replica, &contents, outputs);
+            }
             CoordinatorMessage::Probe => return self.send_status(replica, outputs),
             CoordinatorMessage::CheckConnection { replica } => return self.send_status(replica, outputs),
             CoordinatorMessage::SetProgressPace(pace) => self.link.progress_pace = pace,

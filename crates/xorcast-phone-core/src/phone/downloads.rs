@@ -1,7 +1,7 @@
 //! Starts and ends downloads, and moves each one forward after every input.
 
 use xorcast_proto::timing::{FINAL_FETCH_MARGIN, estimate_decode_time};
-use xorcast_proto::{Accepted, ContentId, SourceBytes, Timestamp, fits_phone_size_limit};
+use xorcast_proto::{Accepted, ContentId, SourceBytes, Timestamp};
 use xorcast_radio_core::RadioCommand;
 
 use super::own_fetches::MAX_FETCH_JITTER;
@@ -27,6 +27,7 @@ impl Phone {
         let completed_clip = self.retained.find_completed_clip(content, &manifest.payload);
         if completed_clip.is_none() {
             self.reclaim_space(manifest.payload.size_bytes, outputs);
+            self.withdraw_copies_for_space(self.downloads.len() + 1, manifest.payload.size_bytes, outputs);
         }
         let mut download = Download::new(now, id, content, manifest.clone(), completed_clip, &*self.storage)?;
         download.offered_piece_count = accepted.offer_piece_count.min(manifest.payload.code_piece_count);
@@ -133,17 +134,8 @@ impl Phone {
             RequestEvent::Completed(CompletedClip { clip, buffer: buffer.clone(), source_bytes })
         };
         self.close_requests(now, content, build_event, outputs);
-        if self.can_retain_clip(content, manifest.payload.source_piece_count) {
-            self.offer_clip(now, content, manifest, buffer, offered_piece_count, outputs);
-        }
-    }
-
-    /// Returns whether the evicted clips have space for the `source_piece_count` pieces that an offer of `content`
-    /// displaces. Accepted requests can depend on an evicted clip, but not on a copy that was never offered.
-    fn can_retain_clip(&self, content: ContentId, source_piece_count: u32) -> bool {
-        let offers = self.retained.list_offers();
-        let evicted_piece_counts = offers.iter().filter(|offer| offer.is_evicted).map(|offer| offer.piece_count);
-        offers.iter().any(|offer| offer.content == content)
-            || fits_phone_size_limit(evicted_piece_counts.chain([source_piece_count]))
+        let size_bytes = manifest.payload.size_bytes;
+        self.offer_clip(now, content, manifest, buffer, offered_piece_count, outputs);
+        self.withdraw_copies_for_space(self.downloads.len(), size_bytes, outputs);
     }
 }

@@ -118,7 +118,7 @@ impl Phone {
         self.report_unresponsive_planner(now, outputs);
         self.handle_fetch_timers(now, outputs);
         self.handle_request_timers(now, outputs);
-        self.remove_expired_pieces(now, outputs);
+        self.remove_expired_pieces(now);
         self.advance_downloads(now, outputs);
         self.send_prefetch_requests(now, outputs);
         self.send_request_reports(now, outputs);

@@ -1,14 +1,17 @@
 //! The verified pieces that a phone holds outside its cache, and the lookup of a piece in all sources.
+//!
+//! A sharer deletes a completed copy in two phases. It withdraws the copy, so that new admissions ignore it, and the
+//! planner releases it when the earlier requests have ended (journal/eviction.md).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use xorcast_proto::{
-    ClipOffer, ContentId, FILL_RELAY_PIECES, FillReport, MAX_OFFERS_PER_PHONE, Manifest, Order, PhoneMessage,
-    PieceIndex, PieceMap, PieceSet, RELAY_BUFFER_PIECES, Signed, Term, Timestamp, fits_phone_size_limit,
+    ClipOffer, ContentId, FILL_RELAY_PIECES, FillReport, MAX_OFFERS_PER_PHONE, MAX_OFFERS_PER_STATUS, Manifest, Order,
+    PhoneMessage, PieceIndex, PieceMap, PieceSet, RELAY_BUFFER_PIECES, ReplicaIndex, Signed, Term, Timestamp,
+    fits_phone_size_limit,
 };
 
 use super::Phone;
@@ -29,13 +32,6 @@ struct RetainedStore {
     expires_at: Timestamp,
 }
 
-/// A clip that has exceeded the limits of the offered ones. Accepted requests can depend on it, so it stays in the
-/// status for one deadline. Admission never counts on the survival of such a copy.
-struct EvictedClip {
-    offer: OfferedClip,
-    expires_at: Timestamp,
-}
-
 type RelayBuffer = VecDeque<(Term, Box<[u8]>)>;
 
 fn push_piece(buffer: &mut RelayBuffer, capacity: usize, term: Term, data: &[u8]) {
@@ -49,7 +45,6 @@ fn push_piece(buffer: &mut RelayBuffer, capacity: usize, term: Term, data: &[u8]
 #[derive(Default)]
 pub(super) struct RetainedPieces {
     offered_clips: Vec<OfferedClip>,
-    evicted_clips: Vec<EvictedClip>,
     relay_buffer: RelayBuffer,
     /// Pieces to broadcast for placement. They must not displace those that a request waits for.
     fill_buffer: RelayBuffer,
@@ -60,58 +55,57 @@ pub(super) struct RetainedPieces {
 
 impl RetainedPieces {
     pub fn get_timeout(&self) -> Option<Timestamp> {
-        let store_timeout = self.stores.first().map(|retained| retained.expires_at);
-        self.evicted_clips.iter().map(|evicted| evicted.expires_at).chain(store_timeout).min()
+        self.stores.first().map(|retained| retained.expires_at)
     }
 
-    /// Records the use of the clips that `order` names. The evicted ones expire `deadline` after `now`.
-    pub fn record_order(&mut self, now: Timestamp, order: &Order, deadline: Duration) {
+    /// Records the use of the clips that `order` names.
+    pub fn record_order(&mut self, now: Timestamp, order: &Order) {
         let terms = order.transmissions.iter().flat_map(|transmission| &transmission.terms);
-        let is_ordered = |offer: &OfferedClip| terms.clone().any(|term| term.content == offer.content);
-        for evicted in self.evicted_clips.iter_mut().filter(|evicted| is_ordered(&evicted.offer)) {
-            evicted.expires_at = now + deadline;
-        }
-        for offer in self.offered_clips.iter_mut().filter(|offer| is_ordered(offer)) {
+        for offer in
+            self.offered_clips.iter_mut().filter(|offer| terms.clone().any(|term| term.content == offer.content))
+        {
             offer.last_used_at = now;
         }
     }
 
-    fn retain_evicted_clip(&mut self, offer: OfferedClip, expires_at: Timestamp) {
-        self.evicted_clips.push(EvictedClip { offer, expires_at });
-        evict_excess_count(&mut self.evicted_clips, |evicted| evicted.offer.manifest.payload.source_piece_count);
-    }
-
-    /// Deletes the stored data that other phones' requests are least likely to need. Returns whether there was any.
-    fn delete_next_copy(&mut self, storage: &dyn Storage) -> bool {
+    /// Returns the index of the copy that other phones' requests are least likely to need, among the eligible ones.
+    fn select_next_copy(&self, storage: &dyn Storage, is_eligible: impl Fn(&OfferedClip) -> bool) -> Option<usize> {
         // The more of a clip this phone caches, the more of it other phones' caches can supply.
-        let count_uncached_percent = |&index: &usize| {
-            let (offer, mut pieces): (&OfferedClip, _) = (&self.offered_clips[index], Vec::new());
+        let count_uncached_percent = |offer: &OfferedClip| {
+            let mut pieces = Vec::new();
             storage.list_pieces(offer.content, &mut pieces);
             100_u32
                 .saturating_sub((100 * pieces.len() as u32).div_ceil(offer.manifest.payload.source_piece_count.max(1)))
         };
-        let reclaimable_indexes =
-            (0..self.offered_clips.len()).filter(|&index| self.offered_clips[index].is_reclaimable());
-        let offer_index = reclaimable_indexes
-            .min_by_key(|index| (count_uncached_percent(index), self.offered_clips[*index].last_used_at));
+        let offers = self.offered_clips.iter().enumerate().filter(|(_, offer)| is_eligible(offer));
+        offers.min_by_key(|(_, offer)| (count_uncached_percent(offer), offer.last_used_at)).map(|(index, _)| index)
+    }
+
+    /// Deletes stored data without a release. Returns whether there was any.
+    fn delete_next_copy(&mut self, storage: &dyn Storage) -> bool {
         let has_stored_recovery =
             |offer: &&mut OfferedClip| offer.recovery.iter().any(|recovery| recovery.buffer.occupies_storage());
         let is_stored = |retained: &mut RetainedStore| retained.stores.iter().any(SymbolStore::occupies_storage);
-        offer_index.map(|index| self.offered_clips.remove(index)).is_some()
-            || self.evicted_clips.extract_if(.., |evicted| evicted.offer.is_reclaimable()).next().is_some()
+        self.select_next_copy(storage, OfferedClip::is_reclaimable)
+            .map(|index| self.offered_clips.remove(index))
+            .is_some()
             || self.stores.extract_if(.., is_stored).next().is_some()
-            || self
-                .evicted_clips
-                .iter_mut()
-                .map(|evicted| &mut evicted.offer)
-                .chain(&mut self.offered_clips)
-                .find(has_stored_recovery)
-                .map(|offer| offer.recovery.clear())
-                .is_some()
+            || self.offered_clips.iter_mut().find(has_stored_recovery).map(|offer| offer.recovery.clear()).is_some()
     }
 
-    fn list_completed_clips(&self) -> impl Iterator<Item = &OfferedClip> {
-        self.evicted_clips.iter().map(|evicted| &evicted.offer).chain(&self.offered_clips)
+    /// Returns whether the withdrawn clips have room for those that a new offer of `source_piece_count` displaces.
+    /// Accepted requests can depend on a withdrawn clip, but not on a copy that was never offered.
+    fn can_add_offer(&self, source_piece_count: u32) -> bool {
+        let withdrawn_clips = self.offered_clips.iter().filter(|offer| offer.is_withdrawn);
+        self.offered_clips.len() < MAX_OFFERS_PER_STATUS
+            && fits_phone_size_limit(withdrawn_clips.map(OfferedClip::count_pieces).chain([source_piece_count]))
+    }
+
+    /// Applies the limits of [`evict_excess`] to the clips that are not withdrawn. Returns whether any exceeded them.
+    fn withdraw_excess_clips(&mut self) -> bool {
+        let mut offers: Vec<_> = self.offered_clips.iter_mut().filter(|offer| !offer.is_withdrawn).collect();
+        let excess = evict_excess(&mut offers, |offer| offer.manifest.payload.source_piece_count);
+        excess.into_iter().map(|offer| offer.is_withdrawn = true).count() > 0
     }
 
     pub fn retain_stores(&mut self, download: Download, expires_at: Timestamp) {
@@ -144,12 +138,12 @@ impl RetainedPieces {
     }
 
     pub fn list_offers(&self) -> Vec<ClipOffer> {
-        let build_offer = |(index, offer): (usize, &OfferedClip)| ClipOffer {
+        let build_offer = |offer: &OfferedClip| ClipOffer {
             content: offer.content,
             piece_count: offer.count_pieces(),
-            is_evicted: index < self.evicted_clips.len(),
+            is_withdrawn: offer.is_withdrawn,
         };
-        self.list_completed_clips().enumerate().map(build_offer).collect()
+        self.offered_clips.iter().map(build_offer).collect()
     }
 
     pub fn has_completed_clip(&self, content: ContentId) -> bool {
@@ -158,7 +152,7 @@ impl RetainedPieces {
 
     pub fn find_completed_clip(&self, content: ContentId, manifest: &Manifest) -> Option<Arc<dyn Buffer>> {
         let offer =
-            self.list_completed_clips().find(|offer| offer.content == content && offer.manifest.payload == *manifest);
+            self.offered_clips.iter().find(|offer| offer.content == content && offer.manifest.payload == *manifest);
         offer.map(|offer| offer.clip.clone())
     }
 
@@ -167,7 +161,7 @@ impl RetainedPieces {
             output.copy_from_slice(data);
             return true;
         }
-        let mut offered_clips = self.list_completed_clips().filter(|offer| offer.content == content);
+        let mut offered_clips = self.offered_clips.iter().filter(|offer| offer.content == content);
         let mut stores = self.stores.iter().filter(|retained| retained.content == content);
         offered_clips.any(|offer| u32::from(piece) < offer.count_pieces() && offer.read_piece(piece, output).is_ok())
             || stores.any(|retained| {
@@ -185,16 +179,11 @@ fn evict_excess<T>(clips: &mut Vec<T>, count_source_pieces: impl Fn(&T) -> u32) 
     while !fits_phone_size_limit(clips.iter().map(&count_source_pieces)) {
         evicted.push(clips.remove(0));
     }
-    evicted.extend(evict_excess_count(clips, count_source_pieces));
-    evicted
-}
-
-/// Applies only the count limit of [`evict_excess`].
-fn evict_excess_count<T>(clips: &mut Vec<T>, count_source_pieces: impl Fn(&T) -> u32) -> Option<T> {
-    (clips.len() > MAX_OFFERS_PER_PHONE).then(|| {
+    if clips.len() > MAX_OFFERS_PER_PHONE {
         let smallest = (0..MAX_OFFERS_PER_PHONE).min_by_key(|&index| count_source_pieces(&clips[index]));
-        clips.remove(smallest.unwrap_or(0))
-    })
+        evicted.push(clips.remove(smallest.unwrap_or(0)));
+    }
+    evicted
 }
 
 impl Phone {
@@ -237,13 +226,13 @@ impl Phone {
 
     /// Withdraws the offers whose reads have found damage, so that the planner uses other sources.
     pub(super) fn remove_damaged_clips(&mut self, outputs: &mut Vec<Output>) {
-        let damaged_offers = self.retained.list_completed_clips().filter(|offer| offer.is_damaged.get());
+        let damaged_offers = self.retained.offered_clips.iter().filter(|offer| offer.is_damaged.get());
         for content in Vec::from_iter(damaged_offers.map(|offer| offer.content)) {
             self.remove_clip(content, outputs);
         }
     }
 
-    /// Applies [`Self::remove_clip`] to the `retired_contents` of an assignment.
+    /// Applies [`Self::remove_clip`] to the ranges of a [`crate::placement::PlacementOutput::Retire`].
     pub fn set_retired_contents(&mut self, ranges: &[Range<ContentId>], outputs: &mut Vec<Output>) {
         self.retained.retired_contents = ranges.to_vec();
         self.remove_clips(|content| ranges.iter().any(|range| range.contains(&content)), outputs);
@@ -254,14 +243,53 @@ impl Phone {
         self.retained.relay_buffer.retain(|(term, _)| !is_removed(term.content));
         self.retained.fill_buffer.retain(|(term, _)| !is_removed(term.content));
         self.retained.stores.retain(|retained| !is_removed(retained.content));
-        let removed_count = self.retained.offered_clips.extract_if(.., |offer| is_removed(offer.content)).count()
-            + self.retained.evicted_clips.extract_if(.., |evicted| is_removed(evicted.offer.content)).count();
-        if removed_count > 0 {
+        self.delete_copies(|offer| is_removed(offer.content), outputs);
+    }
+
+    fn delete_copies(&mut self, is_deleted: impl FnMut(&mut OfferedClip) -> bool, outputs: &mut Vec<Output>) {
+        if self.retained.offered_clips.extract_if(.., is_deleted).count() > 0 {
+            self.broadcast_status(outputs);
+        }
+    }
+
+    pub(super) fn delete_released_copies(
+        &mut self,
+        replica: ReplicaIndex,
+        contents: &[ContentId],
+        outputs: &mut Vec<Output>,
+    ) {
+        if self.link.get_planner() == Some(replica) {
+            self.delete_copies(|offer| offer.is_withdrawn && contents.contains(&offer.content), outputs);
+        }
+    }
+
+    /// Withdraws copies until their space suffices for `download_count` downloads of `size_bytes`, and for the next one.
+    pub(super) fn withdraw_copies_for_space(
+        &mut self,
+        download_count: usize,
+        size_bytes: u64,
+        outputs: &mut Vec<Output>,
+    ) {
+        // The planner can hold an earlier withdrawal for a whole deadline, so only new ones count.
+        let mut withdrawn_bytes = 0;
+        while self.is_sharing() {
+            let buffer_count = ((download_count as u64 + 1) * DOWNLOAD_BUFFER_COUNT)
+                .saturating_sub(withdrawn_bytes / size_bytes.max(1));
+            if buffer_count == 0 || !self.storage.lacks_space(buffer_count, size_bytes) {
+                break;
+            }
+            let is_eligible = |offer: &OfferedClip| !offer.is_withdrawn && offer.clip.occupies_storage();
+            let Some(index) = self.retained.select_next_copy(&*self.storage, is_eligible) else { break };
+            self.retained.offered_clips[index].is_withdrawn = true;
+            withdrawn_bytes += self.retained.offered_clips[index].manifest.payload.size_bytes;
+        }
+        if withdrawn_bytes > 0 {
             self.broadcast_status(outputs);
         }
     }
 
     /// Deletes the data of ended downloads until the storage has space for the download of a clip of `size_bytes`.
+    /// An accepted download cannot wait for a release.
     pub(super) fn reclaim_space(&mut self, size_bytes: u64, outputs: &mut Vec<Output>) {
         let mut has_deleted = false;
         while self.storage.lacks_space(DOWNLOAD_BUFFER_COUNT, size_bytes)
@@ -274,11 +302,8 @@ impl Phone {
         }
     }
 
-    pub(super) fn remove_expired_pieces(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {
+    pub(super) fn remove_expired_pieces(&mut self, now: Timestamp) {
         self.retained.stores.retain(|retained| retained.expires_at > now);
-        if self.retained.evicted_clips.extract_if(.., |evicted| evicted.expires_at <= now).count() > 0 {
-            self.broadcast_status(outputs);
-        }
     }
 
     pub(super) fn offer_clip(
@@ -290,26 +315,25 @@ impl Phone {
         piece_count: u32,
         outputs: &mut Vec<Output>,
     ) {
-        if self.retained.retired_contents.iter().any(|range| range.contains(&content)) {
+        let has_room = self.retained.has_completed_clip(content)
+            || self.retained.can_add_offer(manifest.payload.source_piece_count);
+        if !has_room || self.retained.retired_contents.iter().any(|range| range.contains(&content)) {
             return;
         }
-        self.retained.evicted_clips.retain(|evicted| evicted.offer.content != content);
         let offered_clips = &mut self.retained.offered_clips;
         let previous = offered_clips.extract_if(.., |offer| offer.content == content).next();
         let mut offer = previous
             .filter(|offer| Arc::ptr_eq(&offer.clip, &clip))
             .unwrap_or_else(|| OfferedClip::new(content, manifest, clip));
         offer.pending_piece_count = (piece_count > offer.count_pieces() && !offer.is_encoding).then_some(piece_count);
-        offer.last_used_at = now;
+        (offer.last_used_at, offer.is_withdrawn) = (now, false);
         offered_clips.push(offer);
-        let evicted_offers = evict_excess(offered_clips, |offer| offer.manifest.payload.source_piece_count);
-        let has_evicted = !evicted_offers.is_empty();
-        if self.is_sharing() {
-            let expires_at = now + self.config.deadline;
-            evicted_offers.into_iter().for_each(|offer| self.retained.retain_evicted_clip(offer, expires_at));
+        let has_withdrawn = self.retained.withdraw_excess_clips();
+        if !self.is_sharing() {
+            self.retained.offered_clips.retain(|offer| !offer.is_withdrawn);
         }
         // The end of an encoding job sends the status too.
-        if !self.start_recovery_encoding(outputs) || has_evicted {
+        if !self.start_recovery_encoding(outputs) || has_withdrawn {
             self.broadcast_status(outputs);
         }
     }

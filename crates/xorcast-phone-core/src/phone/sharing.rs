@@ -169,7 +169,7 @@ impl Phone {
             return;
         };
         if !order.is_placement {
-            self.retained.record_order(now, &order, self.config.deadline);
+            self.retained.record_order(now, &order);
         }
         let confirmation = order.is_result_requested.then(|| self.allocate_id() as ConfirmationId);
         if let Some(id) = confirmation {

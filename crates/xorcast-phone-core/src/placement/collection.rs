@@ -85,10 +85,6 @@ impl Collection {
         self.range.entry.layout.content
     }
 
-    pub fn count_pieces(&self) -> u32 {
-        self.states.len() as u32
-    }
-
     pub fn is_complete(&self) -> bool {
         self.missing_piece_count == 0
     }

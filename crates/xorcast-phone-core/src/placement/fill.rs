@@ -1,16 +1,15 @@
 //! The difference between an assignment and the cache: what to evict, and what to download in which order.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use xorcast_placement::{
-    CACHE_OVERHEAD_BYTES, ENTRY_OVERHEAD_BYTES, PIECE_OVERHEAD_BYTES, exceeds_rounding, is_live_fill_finished,
-    list_pieces,
-};
+use xorcast_placement::list_pieces;
 use xorcast_proto::{Assignment, AssignmentEntry, ContentId, FillGrant, PieceIndex, Role, Signed};
 
 use super::PlacementConfig;
 use super::inventory::Inventory;
+use super::space::FreeSpace;
 
 /// Limit on the pieces of one batch. A batch costs one disk sync and one Raft entry; a typical fill has three.
 const MAX_BATCH_PIECES: u32 = 8192;
@@ -36,12 +35,6 @@ impl DownloadBatch {
     }
 }
 
-/// Returns how many pieces of `entry_count` clip versions fit into `quota_bytes`, with their hashes and the index.
-fn count_capacity_pieces(quota_bytes: u64, piece_bytes: u64, entry_count: usize) -> u64 {
-    let index_bytes = CACHE_OVERHEAD_BYTES + ENTRY_OVERHEAD_BYTES * entry_count as u64;
-    quota_bytes.saturating_sub(index_bytes) / (piece_bytes + PIECE_OVERHEAD_BYTES)
-}
-
 #[derive(Debug)]
 struct QueuedRange {
     range: DownloadRange,
@@ -56,7 +49,9 @@ pub(super) struct FillPlan {
     /// [`PlacementConfig::fill_fraction`] limits only the clip versions before this one.
     first_live_content: Option<ContentId>,
     queue: VecDeque<QueuedRange>,
-    /// The assigned length of each stored prefix that exceeds it.
+    /// The quota for which this plan was made.
+    pub quota_bytes: u64,
+    /// The assigned length of each stored prefix that exceeds it, lowest priority first.
     surplus: Vec<(ContentId, u32)>,
     /// The highest revision that a replica has announced since this plan was made.
     pub announced_revision: u64,
@@ -67,68 +62,58 @@ pub(super) struct FillPlan {
 }
 
 impl FillPlan {
-    /// Removes what `assignment` lacks from `inventory` and appends it to `evictions`, then plans the downloads.
+    /// Plans the downloads of `assignment`, those of clips below their rebuild minimum first.
     ///
-    /// During a live match, a phone that is within its quota keeps the surplus of current versions until
-    /// [`Self::reserve_space`] needs it, because it may never store what the surplus makes room for.
-    pub fn new(
-        config: &PlacementConfig,
-        assignment: Assignment,
-        inventory: &mut Inventory,
-        evictions: &mut Vec<(ContentId, u32)>,
-    ) -> Self {
-        let Assignment { role, mut entries, kept_lengths, fill_grant, first_live_content, retired_contents, .. } =
-            assignment;
+    /// During a live match, a clip from before the match that has its minimum gets only space that is free.
+    pub fn new(config: &PlacementConfig, assignment: Assignment, inventory: &mut Inventory) -> Self {
+        let Assignment { role, mut entries, kept_lengths, fill_grant, first_live_content, .. } = assignment;
         // The phone enforces its quota itself, because an assignment can predate a change of the quota.
-        let mut assigned_count: u64 = kept_lengths.iter().map(|&(_, length)| u64::from(length)).sum();
-        let mut entry_count = kept_lengths.len();
+        let mut space = FreeSpace::new(config, kept_lengths.iter().map(|kept| kept.piece_count));
         for entry in &mut entries {
-            let capacity = count_capacity_pieces(config.quota_bytes, config.piece_bytes, entry_count + 1);
-            let list_length = entry.piece_count.min(entry.layout.placed_piece_count);
-            entry.piece_count = take_from_budget(&mut capacity.saturating_sub(assigned_count), list_length);
-            assigned_count += u64::from(entry.piece_count);
-            entry_count += usize::from(entry.piece_count > 0);
+            entry.piece_count = space.take_range(0..entry.piece_count.min(entry.layout.placed_piece_count)).end;
         }
-        let mut lengths: BTreeMap<_, _> = kept_lengths.iter().copied().collect();
+        let mut lengths: BTreeMap<_, _> = kept_lengths.iter().map(|kept| (kept.content, kept.piece_count)).collect();
         lengths.extend(entries.iter().map(|entry| (entry.layout.content, entry.piece_count)));
         let (fill_grant, surplus) = (fill_grant.map(Box::new), list_surplus(&lengths, inventory));
-        let mut plan = Self { role, fill_grant, first_live_content, surplus, ..Self::default() };
-        let is_live = plan.is_live();
-        let is_retired = |content| retired_contents.iter().any(|range| range.contains(&content));
-        plan.evict_surplus(|content| !is_live || is_retired(content), inventory, evictions);
-        plan.reserve_space(config, 0, 0, inventory, evictions);
+        let quota_bytes = config.quota_bytes;
+        let mut plan = Self { role, fill_grant, first_live_content, quota_bytes, surplus, ..Self::default() };
+        let is_stopped = plan.is_live() && config.fill_fraction < 1.0;
+        plan.lacks_entries = !is_stopped
+            && kept_lengths.iter().any(|kept| inventory.get_prefix_length(kept.content) < kept.min_piece_count);
 
         lengths.retain(|&content, _| !plan.is_live_content(content));
-        let limited_count = lengths.values().copied().map(u64::from).sum();
-        let count_stored = |(&content, &length)| u64::from(inventory.get_prefix_length(content).min(length));
-        let stored_count = lengths.iter().map(count_stored).sum();
-        let is_finished = is_live_fill_finished(stored_count, limited_count);
-        let is_stopped = is_live && (is_finished || config.fill_fraction < 1.0);
-        plan.omits_pieces = is_stopped && stored_count < limited_count;
-        let is_exempt = |stored_length, length| {
-            is_stopped && config.fill_fraction >= 1.0 && exceeds_rounding(stored_length, length)
-        };
-        plan.lacks_entries = (kept_lengths.iter())
-            .any(|&(content, length)| !is_stopped || is_exempt(inventory.get_prefix_length(content), length));
+        let limited_count: u64 = lengths.values().copied().map(u64::from).sum();
         let mut fraction_budget =
             if is_stopped { 0 } else { (limited_count as f64 * config.fill_fraction).round() as u64 };
+        let (mut first_ranges, mut other_ranges) = (Vec::new(), Vec::new());
         for entry in entries {
             let start = inventory.get_prefix_length(entry.layout.content);
             plan.plan_repairs(entry, start, inventory);
-            let end = if !plan.is_live_content(entry.layout.content) && !is_exempt(start, entry.piece_count) {
-                take_from_budget(&mut fraction_budget, entry.piece_count)
-            } else {
+            let is_live_content = plan.is_live_content(entry.layout.content);
+            let end = if is_live_content {
                 entry.piece_count
+            } else {
+                take_from_budget(&mut fraction_budget, entry.piece_count)
             };
-            let list_range = start..end;
-            if !list_range.is_empty() {
-                plan.queue.push_back(QueuedRange { range: DownloadRange { entry, list_range }, repaired_piece: None });
-            }
+            let is_first = is_live_content || start < entry.min_piece_count;
+            let ranges = if is_first { &mut first_ranges } else { &mut other_ranges };
+            ranges.extend((start < end).then_some(DownloadRange { entry, list_range: start..end }));
         }
-        if is_live {
+        if plan.is_live() {
             // Under the origin's cap, a new highlight matters more than the rest of an unfinished fill.
-            plan.queue.make_contiguous().sort_by_key(|queued| std::cmp::Reverse(queued.range.entry.layout.content));
+            first_ranges.sort_by_key(|range| Reverse(range.entry.layout.content));
+            let mut space = inventory.measure_free_space(config);
+            first_ranges.iter().for_each(|range| space.add_range(range.list_range.clone()));
+            other_ranges.iter_mut().for_each(|range| range.list_range = space.take_range(range.list_range.clone()));
+            other_ranges.retain(|range| !range.list_range.is_empty());
+            let ends: BTreeMap<_, _> = (first_ranges.iter().chain(&other_ranges))
+                .map(|range| (range.entry.layout.content, range.list_range.end))
+                .collect();
+            let get_end = |content| ends.get(&content).copied().unwrap_or(inventory.get_prefix_length(content));
+            plan.omits_pieces = lengths.iter().any(|(&content, &length)| get_end(content) < length);
         }
+        let ranges = first_ranges.into_iter().chain(other_ranges);
+        plan.queue.extend(ranges.map(|range| QueuedRange { range, repaired_piece: None }));
         plan
     }
 
@@ -147,51 +132,49 @@ impl FillPlan {
         !self.lacks_entries && self.list_contents().all(|content| self.is_live_content(content))
     }
 
-    /// Evicts the surplus unless the quota has room for `piece_count` more pieces of `entry_count` clip versions.
-    pub fn reserve_space(
-        &mut self,
+    /// Returns the lengths to which prefixes must shrink, lowest priority first, so that the cache fits the quota.
+    /// With `includes_queue`, all planned downloads must fit too.
+    pub fn select_evictions(
+        &self,
         config: &PlacementConfig,
-        piece_count: u32,
-        entry_count: usize,
-        inventory: &mut Inventory,
-        evictions: &mut Vec<(ContentId, u32)>,
-    ) {
-        let capacity =
-            count_capacity_pieces(config.quota_bytes, config.piece_bytes, inventory.count_contents() + entry_count);
-        if !self.surplus.is_empty() && inventory.count_stored_pieces() + u64::from(piece_count) > capacity {
-            self.evict_surplus(|_| true, inventory, evictions);
+        inventory: &Inventory,
+        includes_queue: bool,
+    ) -> Vec<(ContentId, u32)> {
+        if self.surplus.is_empty() {
+            return Vec::new();
         }
+        let mut space = inventory.measure_free_space(config);
+        let appended = self.queue.iter().filter(|queued| includes_queue && queued.repaired_piece.is_none());
+        appended.for_each(|queued| space.add_range(queued.range.list_range.clone()));
+        let select_length = |&(content, assigned_length): &(ContentId, u32)| {
+            let surplus = assigned_length..inventory.get_prefix_length(content);
+            let mut released = space.release_range(surplus);
+            // Without an entry, the phone could not tell which of its retracted pieces are in a shorter prefix.
+            if assigned_length == 0 && !released.is_empty() {
+                space.remove_range(0..std::mem::take(&mut released.start));
+            }
+            (!released.is_empty()).then_some((content, released.start))
+        };
+        self.surplus.iter().filter_map(select_length).collect()
     }
 
-    /// Cancels the downloads of `retired_contents`, removes them from `inventory` and appends them to `evictions`.
-    /// Returns whether a download was cancelled.
-    pub fn remove_contents(
-        &mut self,
-        retired_contents: &[Range<ContentId>],
-        inventory: &mut Inventory,
-        evictions: &mut Vec<(ContentId, u32)>,
-    ) -> bool {
-        let is_retired = |content| retired_contents.iter().any(|range| range.contains(&content));
-        self.surplus.retain(|&(content, _)| !is_retired(content));
-        let stored_contents = inventory.list_contents().into_iter().filter(|&content| is_retired(content));
-        self.surplus.extend(stored_contents.map(|content| (content, 0)));
-        self.evict_surplus(is_retired, inventory, evictions);
+    /// Returns whether the prefixes can shrink to `lengths` without losing an assigned piece.
+    pub fn permits_evictions(&self, lengths: &[(ContentId, u32)]) -> bool {
+        let assigned_lengths: BTreeMap<_, _> = self.surplus.iter().copied().collect();
+        lengths.iter().all(|(content, length)| assigned_lengths.get(content).is_some_and(|assigned| assigned <= length))
+    }
+
+    /// Forgets the surplus that `inventory` no longer has.
+    pub fn update_surplus(&mut self, inventory: &Inventory) {
+        self.surplus.retain(|&(content, length)| length < inventory.get_prefix_length(content));
+        self.surplus.shrink_to_fit();
+    }
+
+    /// Cancels the downloads of the versions for which `is_retired` holds. Returns whether there was one.
+    pub fn cancel_contents(&mut self, is_retired: impl Fn(ContentId) -> bool) -> bool {
         let range_count = self.queue.len();
         self.queue.retain(|queued| !is_retired(queued.range.entry.layout.content));
         self.queue.len() < range_count
-    }
-
-    fn evict_surplus(
-        &mut self,
-        is_evicted: impl Fn(ContentId) -> bool,
-        inventory: &mut Inventory,
-        evictions: &mut Vec<(ContentId, u32)>,
-    ) {
-        for (content, length) in self.surplus.extract_if(.., |(content, _)| is_evicted(*content)) {
-            inventory.set_prefix_length(content, length.min(inventory.get_prefix_length(content)));
-            evictions.push((content, length));
-        }
-        self.surplus.shrink_to_fit();
     }
 
     /// Returns whether `content` was published during the live match.
@@ -216,9 +199,13 @@ impl FillPlan {
         self.list_contents().position(|other| other == content).map(|index| &self.queue[index].range)
     }
 
-    /// Moves the range of `content` to the front of the queue, and returns it as a batch.
-    pub fn build_content_batch(&mut self, content: ContentId) -> Option<DownloadBatch> {
+    /// Moves the range of `content` to the front of the queue, and returns it as a batch if it fits `space`.
+    pub fn build_content_batch(&mut self, content: ContentId, mut space: FreeSpace) -> Option<DownloadBatch> {
         let index = self.list_contents().position(|other| other == content)?;
+        let list_range = &self.queue[index].range.list_range;
+        if space.take_range(list_range.clone()) != *list_range {
+            return None;
+        }
         self.queue.make_contiguous()[..=index].rotate_right(1);
         let ranges = vec![self.queue[0].range.clone()];
         Some(DownloadBatch { role: self.role, ranges, fill_grant: self.fill_grant.clone() })
@@ -236,7 +223,7 @@ impl FillPlan {
         if self.is_live() {
             return;
         }
-        for (index, piece) in (0..).zip(pieces) {
+        for (index, piece) in (0..entry.piece_count).zip(pieces) {
             if inventory.get_retracted(content).binary_search(&piece).is_ok() {
                 let range = DownloadRange { entry, list_range: index..index + 1 };
                 self.queue.push_back(QueuedRange { range, repaired_piece: Some(piece) });
@@ -248,13 +235,18 @@ impl FillPlan {
         self.queue.iter().map(|queued| queued.range.list_range.len() as u64).sum()
     }
 
-    /// Returns the front of the queue, which stays queued until [`Self::record_stored`].
-    pub fn build_batch(&self) -> Option<DownloadBatch> {
-        let mut budget = u64::from(MAX_BATCH_PIECES);
+    /// Returns the front of the queue as far as it fits `space`. It stays queued until [`Self::record_stored`].
+    pub fn build_batch(&self, mut space: FreeSpace) -> Option<DownloadBatch> {
+        let (mut budget, mut has_space) = (u64::from(MAX_BATCH_PIECES), true);
         let shorten_range = |queued: &QueuedRange| {
             let Range { start, end } = queued.range.list_range;
-            let count = take_from_budget(&mut budget, end - start);
-            (count > 0).then_some(DownloadRange { entry: queued.range.entry, list_range: start..start + count })
+            let limited_range = start..start + take_from_budget(&mut budget, u32::from(has_space) * (end - start));
+            let list_range = match queued.repaired_piece {
+                Some(_) => limited_range,
+                None => space.take_range(limited_range),
+            };
+            has_space = list_range.end == end;
+            (!list_range.is_empty()).then_some(DownloadRange { entry: queued.range.entry, list_range })
         };
         let ranges: Vec<_> = self.queue.iter().map_while(shorten_range).collect();
         (!ranges.is_empty()).then(|| DownloadBatch { role: self.role, ranges, fill_grant: self.fill_grant.clone() })
@@ -282,9 +274,15 @@ impl FillPlan {
     }
 }
 
+/// A piece has the lower priority, the more its position exceeds the assigned length in proportion.
 fn list_surplus(lengths: &BTreeMap<ContentId, u32>, inventory: &Inventory) -> Vec<(ContentId, u32)> {
     let assigned = inventory.list_contents().into_iter().map(|content| (content, *lengths.get(&content).unwrap_or(&0)));
-    assigned.filter(|&(content, length)| length < inventory.get_prefix_length(content)).collect()
+    let mut surplus: Vec<_> =
+        assigned.filter(|&(content, length)| length < inventory.get_prefix_length(content)).collect();
+    surplus.sort_by_cached_key(|&(content, length)| {
+        (u64::from(length) << 32) / u64::from(inventory.get_prefix_length(content))
+    });
+    surplus
 }
 
 /// Subtracts up to `count` from `budget`, and returns the subtracted amount.

@@ -4,6 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use xorcast_proto::{ContentId, Holding, PieceIndex};
 
+use super::PlacementConfig;
+use super::space::FreeSpace;
+
 #[derive(Debug, Default)]
 pub(super) struct Inventory {
     /// Sorted by content ID. No length is 0.
@@ -85,8 +88,8 @@ impl Inventory {
         }
     }
 
-    pub fn count_contents(&self) -> usize {
-        self.prefix_lengths.len()
+    pub fn measure_free_space(&self, config: &PlacementConfig) -> FreeSpace {
+        FreeSpace::new(config, self.prefix_lengths.iter().map(|&(_, length)| length))
     }
 
     /// Includes the retracted pieces, which use storage too.

@@ -5,6 +5,9 @@
 //! after a majority has recorded their removal. The first report after a start replaces the whole record, which
 //! corrects it after a cache was wiped or rolled back.
 //!
+//! It evicts intact pieces only of retired versions, or when it needs their space. It keeps all others, also beyond
+//! the assignment.
+//!
 //! A filled phone needs 8 bytes per clip version.
 
 mod collection;
@@ -13,12 +16,15 @@ mod fill;
 mod inventory;
 mod radio;
 mod retirement;
+mod space;
+mod withdrawal;
 
+use std::ops::Range;
 use std::time::Duration;
 
 use xorcast_proto::{
     Assignment, CellId, ContentId, CoordinatorMessage, EnrolmentOptions, Geometry, Holding, PhoneMessage, PieceIndex,
-    ReplicaIndex, RetirementNotice, Role, Timestamp,
+    ReplicaIndex, Role, Timestamp,
 };
 use xorcast_radio_core::RadioCommand;
 
@@ -29,6 +35,8 @@ pub use self::fill::{DownloadBatch, DownloadRange};
 use self::inventory::Inventory;
 pub use self::radio::BufferFactory;
 use self::radio::RadioFill;
+use self::retirement::RetiredContents;
+use self::withdrawal::Withdrawal;
 
 /// Phones answer a changed allocation within this time, so that they do not all enrol at once.
 const MAX_ENROLMENT_DELAY: Duration = Duration::from_secs(2);
@@ -65,6 +73,8 @@ pub enum PlacementOutput {
     Radio(RadioCommand),
     /// Shorten each clip version's stored prefix to the given length.
     Evict(Vec<(ContentId, u32)>),
+    /// Pass them to [`crate::Phone::set_retired_contents`].
+    Retire(Vec<Range<ContentId>>),
     /// A majority has recorded `holdings`. With `is_full`, the record holds nothing else.
     Recorded {
         role: Role,
@@ -118,9 +128,18 @@ pub struct Placement {
     enrol_at: Option<Timestamp>,
     /// An assignment takes effect between downloads.
     next_assignment: Option<Box<Assignment>>,
-    /// Takes effect after `retire_at`, between downloads, and after any assignment that can be older.
-    retirement: Option<Box<RetirementNotice>>,
+    retired: RetiredContents,
+    /// The retired versions are evicted after `retire_at`, between downloads, and after any assignment that can be older.
+    is_retirement_pending: bool,
     retire_at: Option<Timestamp>,
+    withdrawal: Option<Withdrawal>,
+    withdrawal_serial: u64,
+    /// It is separate, so that the wait for other phones' requests delays no report or enrolment.
+    withdrawal_exchange: Exchange,
+    /// The phone is about to store pieces, so all planned downloads must fit the quota.
+    is_space_needed: bool,
+    /// The cache can exceed the quota.
+    is_quota_check_due: bool,
     /// Executed when no change is unrecorded.
     evictions: Vec<(ContentId, u32)>,
     is_fill_allowed: bool,
@@ -165,8 +184,14 @@ impl Placement {
             recorded_report: None,
             enrol_at: Some(Timestamp(0)),
             next_assignment: None,
-            retirement: None,
+            retired: RetiredContents::default(),
+            is_retirement_pending: false,
             retire_at: None,
+            withdrawal: None,
+            withdrawal_serial: 0,
+            withdrawal_exchange: Exchange::default(),
+            is_space_needed: false,
+            is_quota_check_due: false,
             evictions: Vec::new(),
             is_fill_allowed: true,
             is_downloading: false,
@@ -181,7 +206,8 @@ impl Placement {
     /// Returns whether `message` belongs to [`Self::handle_message`].
     pub fn is_placement_message(message: &CoordinatorMessage) -> bool {
         use CoordinatorMessage::{
-            AllocationChanged, Assignment, ContentsRetired, Fill, PlacementRecorded, PlacementRejected,
+            AllocationChanged, Assignment, ContentsRetired, EvictionPermitted, Fill, PlacementRecorded,
+            PlacementRejected, WithdrawalRecorded,
         };
         matches!(
             message,
@@ -191,6 +217,8 @@ impl Placement {
                 | AllocationChanged { .. }
                 | PlacementRecorded { .. }
                 | PlacementRejected { .. }
+                | WithdrawalRecorded { .. }
+                | EvictionPermitted { .. }
         )
     }
 
@@ -202,6 +230,7 @@ impl Placement {
     /// No replica is connected at first.
     pub fn set_replica_connected(&mut self, replica: ReplicaIndex, is_connected: bool) {
         self.exchange.set_replica_connected(replica, is_connected);
+        self.withdrawal_exchange.set_replica_connected(replica, is_connected);
         self.was_offline |= self.exchange.is_offline();
         // A repeated report keeps its content, so a full one follows it.
         self.is_full_report_due |= self.exchange.is_offline() && self.exchange.is_reporting(self.report_sequence);
@@ -259,7 +288,9 @@ impl Placement {
                 (self.role, self.revision, self.is_full_report_due) = (None, 0, true);
                 self.schedule_enrolment(now, MAX_ENROLMENT_DELAY);
             }
-            CoordinatorMessage::ContentsRetired(notice) => self.schedule_retirement(now, notice),
+            CoordinatorMessage::ContentsRetired(notice) => self.schedule_retirement(now, &notice),
+            CoordinatorMessage::WithdrawalRecorded { serial } => self.handle_withdrawal_commit(now, serial),
+            CoordinatorMessage::EvictionPermitted { serial } => self.handle_eviction_permission(serial),
             CoordinatorMessage::Fill(command) => self.handle_fill_command(now, replica, command),
             _ => {}
         }
@@ -310,10 +341,17 @@ impl Placement {
 
     /// Removes stored clip versions that conflict with [`Self::peek_assignment`], such as those of another role.
     pub fn discard_contents(&mut self, contents: &[ContentId]) {
-        for &content in contents {
-            self.inventory.set_prefix_length(content, 0);
-            self.evictions.push((content, 0));
+        self.evict_pieces(contents.iter().map(|&content| (content, 0)));
+    }
+
+    fn evict_pieces(&mut self, lengths: impl IntoIterator<Item = (ContentId, u32)>) {
+        for (content, length) in lengths {
+            self.inventory.set_prefix_length(content, length.min(self.inventory.get_prefix_length(content)));
+            self.evictions.push((content, length));
+            // The next assignment shows which retracted pieces remain in the prefix.
+            self.is_repair_due |= !self.inventory.get_retracted(content).is_empty();
         }
+        self.plan.update_surplus(&self.inventory);
     }
 
     pub fn next_timeout(&self) -> Option<Timestamp> {
@@ -324,10 +362,21 @@ impl Placement {
             self.exchange.next_timeout()
         };
         let RadioFill { repeat_demand_at, grace_period_ends_at, planner_timeout_at, .. } = self.radio;
-        [exchange_timeout, self.retire_at, repeat_demand_at, grace_period_ends_at, planner_timeout_at]
-            .into_iter()
-            .flatten()
-            .min()
+        let poll_at = self.withdrawal.as_ref().and_then(|withdrawal| withdrawal.poll_at);
+        let withdrawal_timeout =
+            self.withdrawal_exchange.next_timeout().filter(|_| !self.withdrawal_exchange.is_idle());
+        [
+            exchange_timeout,
+            poll_at,
+            withdrawal_timeout,
+            self.retire_at,
+            repeat_demand_at,
+            grace_period_ends_at,
+            planner_timeout_at,
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     pub fn get_progress(&self) -> FillProgress {
@@ -337,7 +386,7 @@ impl Placement {
             revision: self.revision,
             stored_bytes: stored_count * self.config.piece_bytes,
             target_bytes: (stored_count + missing_count) * self.config.piece_bytes,
-            is_complete: is_assignment_current && missing_count == 0 && self.is_recorded(),
+            is_complete: is_assignment_current && missing_count == 0 && self.withdrawal.is_none() && self.is_recorded(),
         }
     }
 
@@ -347,6 +396,7 @@ impl Placement {
         {
             outputs.push(PlacementOutput::Recorded { role, sequence, is_full, holdings });
         }
+        outputs.extend(self.retired.take_output());
         if !self.is_downloading && std::mem::take(&mut self.is_fraction_lowered) {
             self.plan.cancel_limited_ranges();
             self.radio.has_demand_changed = true;
@@ -366,11 +416,11 @@ impl Placement {
         if !self.is_downloading
             && self.is_download_permitted()
             && !self.is_filling_by_radio()
-            && let Some(batch) = self.plan.build_batch()
+            && self.plan.list_contents().next().is_some()
         {
-            self.reserve_space(batch.count_pieces(), batch.ranges.len());
-            self.is_downloading = self.evictions.is_empty();
-            outputs.extend(self.is_downloading.then_some(PlacementOutput::Download(batch)));
+            let batch = self.plan.build_batch(self.inventory.measure_free_space(&self.config));
+            (self.is_downloading, self.is_space_needed) = (batch.is_some(), true);
+            outputs.extend(batch.map(PlacementOutput::Download));
         }
         if self.exchange.is_idle()
             && let Some(request) = self.build_request(now)
@@ -378,6 +428,7 @@ impl Placement {
             self.exchange.start_request(request);
         }
         outputs.extend(self.exchange.poll_send(now, &mut self.random));
+        self.poll_withdrawal(now, outputs);
     }
 
     /// An assignment for an earlier quota, or from a lagging replica, would evict pieces that the phone must keep.
@@ -386,6 +437,10 @@ impl Placement {
             Some(options) if options.serial != assignment.enrolment_serial => {}
             Some(options) if options.needs_commit || assignment.revision >= self.revision => {
                 self.exchange.take_request();
+                match assignment.revision < self.revision {
+                    true => self.retired.replace_ranges(assignment.revision, &assignment.retired_contents),
+                    false => self.retired.merge_ranges(assignment.revision, &assignment.retired_contents),
+                }
                 // A change of the quota since the request has scheduled another enrolment.
                 let is_quota_current = self.enrolled_quota.is_some_and(|(bytes, _)| bytes == self.config.quota_bytes);
                 self.next_assignment = is_quota_current.then_some(assignment);
@@ -400,10 +455,6 @@ impl Placement {
         }
     }
 
-    fn reserve_space(&mut self, piece_count: u32, entry_count: usize) {
-        self.plan.reserve_space(&self.config, piece_count, entry_count, &mut self.inventory, &mut self.evictions);
-    }
-
     fn is_recorded(&self) -> bool {
         self.exchange.is_idle() && !self.is_full_report_due && !self.inventory.has_changes()
     }
@@ -413,7 +464,7 @@ impl Placement {
         self.enrol_at = Some(self.enrol_at.map_or(time, |scheduled| scheduled.min(time)));
     }
 
-    fn apply_assignment(&mut self, now: Timestamp, assignment: Assignment) {
+    fn apply_assignment(&mut self, now: Timestamp, mut assignment: Assignment) {
         if self.plan.announced_revision > assignment.revision {
             self.schedule_enrolment(now, MAX_ENROLMENT_DELAY);
         }
@@ -425,7 +476,12 @@ impl Placement {
         self.report_sequence = self.report_sequence.max(assignment.report_sequence.saturating_add(1));
         self.is_plan_suspended = false;
         (self.radio.is_origin_ordered, self.radio.has_demand_changed) = (false, true);
-        self.plan = FillPlan::new(&self.config, assignment, &mut self.inventory, &mut self.evictions);
+        assignment.entries.retain(|entry| !self.retired.contains(entry.layout.content));
+        assignment.kept_lengths.retain(|kept| !self.retired.contains(kept.content));
+        self.evict_retired_contents();
+        self.plan = FillPlan::new(&self.config, assignment, &mut self.inventory);
+        self.is_quota_check_due = true;
+        self.revise_withdrawal(now);
         let has_retracted_pieces = self.inventory.count_pieces() < self.inventory.count_stored_pieces();
         self.is_repair_due = self.plan.omits_pieces || (self.plan.is_live() && has_retracted_pieces);
         // The grant covers only what the record lacks. The full report corrects that record before the next enrolment.
@@ -448,6 +504,9 @@ impl Placement {
             // The clock separates the first reports of two runs that saw the same recorded sequence.
             self.report_sequence = self.report_sequence.saturating_add(1).max(if is_full { now.0 } else { 0 });
             let holdings = self.inventory.take_changes(is_full);
+            if is_full {
+                self.restart_withdrawal(now);
+            }
             return Some(PhoneMessage::ReportPlacement { sequence: self.report_sequence, is_full, holdings });
         }
         self.enrol_at.take_if(|time| *time <= now)?;

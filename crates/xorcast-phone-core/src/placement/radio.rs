@@ -181,9 +181,7 @@ impl Placement {
             }
         };
         radio.collections.push(collection);
-        let (piece_count, entry_count) =
-            (radio.collections.iter().map(Collection::count_pieces).sum(), radio.collections.len());
-        self.reserve_space(piece_count, entry_count);
+        self.is_space_needed = true;
         self.radio.collections.last()
     }
 
@@ -225,6 +223,7 @@ impl Placement {
                 self.radio.remove_collection(index);
             }
         }
+        self.is_space_needed |= self.radio.collections.iter().any(Collection::is_complete);
         outputs.append(&mut self.radio.outputs);
         if self.radio.has_demand_changed || self.radio.repeat_demand_at.is_some_and(|time| time <= now) {
             self.send_demand(now, is_active && self.radio.has_link, outputs);
@@ -232,7 +231,8 @@ impl Placement {
         if !self.is_downloading
             && self.is_download_permitted()
             && let Some(collection) = self.radio.collections.iter().find(|collection| collection.is_complete())
-            && let Some(batch) = self.plan.build_content_batch(collection.get_content())
+            && let Some(batch) =
+                self.plan.build_content_batch(collection.get_content(), self.inventory.measure_free_space(&self.config))
         {
             (self.is_downloading, self.radio.stored_content) = (true, Some(collection.get_content()));
             outputs.push(PlacementOutput::Store(batch, collection.get_received_pieces()));

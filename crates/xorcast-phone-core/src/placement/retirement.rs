@@ -1,25 +1,61 @@
-//! Evicts the versions of a [`RetirementNotice`] without a new assignment.
+//! Follows which versions are retired, and evicts those of a [`RetirementNotice`] without a new assignment.
 
-use xorcast_proto::{RetirementNotice, Timestamp};
+use std::ops::Range;
 
-use super::Placement;
+use xorcast_proto::{ContentId, RetirementNotice, Timestamp};
 
-impl Placement {
-    pub(super) fn schedule_retirement(&mut self, now: Timestamp, mut notice: Box<RetirementNotice>) {
-        let is_retired = |content| notice.retired_contents.iter().any(|range| range.contains(&content));
-        let is_affected = self.inventory.list_contents().into_iter().chain(self.plan.list_contents()).any(is_retired);
-        if !is_affected && !self.is_awaiting_assignment() {
-            return;
+use super::{Placement, PlacementOutput};
+
+/// The versions that were replaced or taken down, according to the latest allocation revision that the phone has seen.
+#[derive(Default)]
+pub(super) struct RetiredContents {
+    revision: u64,
+    ranges: Vec<Range<ContentId>>,
+    /// The driver has not yet been told of a change.
+    has_changed: bool,
+}
+
+impl RetiredContents {
+    /// A lagging replica lacks the latest retirements, at a lower revision or at the same one.
+    pub fn merge_ranges(&mut self, revision: u64, ranges: &[Range<ContentId>]) {
+        if revision > self.revision {
+            self.replace_ranges(revision, ranges);
+        } else if revision == self.revision && ranges != self.ranges {
+            let mut merged = [&self.ranges, ranges].concat();
+            merged.sort_unstable_by_key(|range| range.start);
+            merged.dedup_by(|later, earlier| {
+                let is_joined = later.start <= earlier.end;
+                earlier.end = if is_joined { earlier.end.max(later.end) } else { earlier.end };
+                is_joined
+            });
+            self.replace_ranges(revision, &merged);
         }
-        match self.retirement.take() {
-            None => self.retire_at = Some(now + notice.max_delay.mul_f64(self.random.f64())),
-            Some(pending) if pending.revision > notice.revision => notice = pending,
-            Some(_) => {}
-        }
-        self.retirement = Some(notice);
     }
 
-    fn is_awaiting_assignment(&self) -> bool {
+    pub fn replace_ranges(&mut self, revision: u64, ranges: &[Range<ContentId>]) {
+        *self = Self { revision, ranges: ranges.to_vec(), has_changed: self.has_changed || ranges != self.ranges };
+    }
+
+    pub fn contains(&self, content: ContentId) -> bool {
+        self.ranges.iter().any(|range| range.contains(&content))
+    }
+
+    pub fn take_output(&mut self) -> Option<PlacementOutput> {
+        std::mem::take(&mut self.has_changed).then(|| PlacementOutput::Retire(self.ranges.clone()))
+    }
+}
+
+impl Placement {
+    pub(super) fn schedule_retirement(&mut self, now: Timestamp, notice: &RetirementNotice) {
+        self.retired.merge_ranges(notice.revision, &notice.retired_contents);
+        let mut contents = self.inventory.list_contents().into_iter().chain(self.plan.list_contents());
+        let is_affected = contents.any(|content| self.retired.contains(content));
+        if (is_affected || self.is_awaiting_assignment()) && !std::mem::replace(&mut self.is_retirement_pending, true) {
+            self.retire_at = Some(now + notice.max_delay.mul_f64(self.random.f64()));
+        }
+    }
+
+    pub(super) fn is_awaiting_assignment(&self) -> bool {
         self.exchange.is_enrolling() || self.next_assignment.is_some()
     }
 
@@ -27,17 +63,22 @@ impl Placement {
     pub fn is_retirement_due(&self) -> bool {
         // `next_assignment` waits for the download too, and is applied first.
         let has_assignment = self.next_assignment.is_some() || (self.role.is_some() && !self.exchange.is_enrolling());
-        self.retirement.is_some() && self.retire_at.is_none() && has_assignment
+        self.is_retirement_pending && self.retire_at.is_none() && has_assignment
     }
 
     pub(super) fn poll_retirement(&mut self, now: Timestamp) {
         self.retire_at.take_if(|time| *time <= now);
-        if self.is_retirement_due()
-            && !self.is_downloading
-            && let Some(notice) = self.retirement.take().filter(|notice| notice.revision >= self.revision)
-        {
-            self.radio.has_demand_changed |=
-                self.plan.remove_contents(&notice.retired_contents, &mut self.inventory, &mut self.evictions);
+        if self.is_retirement_due() && !self.is_downloading {
+            self.evict_retired_contents();
         }
+    }
+
+    /// It needs no withdrawal, because a version counts as retired only once its requests have ended.
+    pub(super) fn evict_retired_contents(&mut self) {
+        (self.is_retirement_pending, self.retire_at) = (false, None);
+        let mut contents = self.inventory.list_contents();
+        contents.retain(|&content| self.retired.contains(content));
+        self.discard_contents(&contents);
+        self.radio.has_demand_changed |= self.plan.cancel_contents(|content| self.retired.contains(content));
     }
 }

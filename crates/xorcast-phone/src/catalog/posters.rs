@@ -23,7 +23,7 @@ const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(4);
 const MIN_ATTEMPT_COUNT: usize = 3;
 const PREFETCH_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 /// The storage for posters is reserved in these steps, so that few changes of the catalog change the cache's quota.
-const RESERVATION_STEP_BYTES: u64 = 1 << 20;
+pub(crate) const RESERVATION_STEP_BYTES: u64 = 1 << 20;
 
 pub(super) struct PosterRequests {
     receivers: Mutex<BTreeMap<Hash, Vec<oneshot::Sender<Bytes>>>>,

@@ -284,9 +284,6 @@ impl super::Driver {
                     if self.update_delivery(|delivery, _, _| delivery.is_stale_fill_command(replica, &message)) {
                         continue;
                     }
-                    if let Some(ranges) = message.get_retired_contents() {
-                        self.update_delivery(|delivery, _, outputs| delivery.set_retired_contents(ranges, outputs));
-                    }
                     self.update_placement(|placement, now| placement.handle_message(now, replica, message));
                 }
                 Ok(message) => {

@@ -253,7 +253,7 @@ mod tests {
             first_live_content: Some(content),
             revision: 1,
             report_sequence: 0,
-            entries: vec![AssignmentEntry { layout, encoding_hash: [0; 32], piece_count }],
+            entries: vec![AssignmentEntry { layout, encoding_hash: [0; 32], piece_count, min_piece_count: 0 }],
             fill_grant: Some(Signed::new(payload, [[0; 32]; 2])),
         };
         placement.handle_message(now, replica, CoordinatorMessage::Assignment(Box::new(assignment)));

@@ -161,7 +161,7 @@ impl Driver {
         driver.apply_settings(|current| *current = settings);
         let quota_driver = driver.clone();
         let reserve_bytes = move |poster_bytes| quota_driver.update_quota(|quota| quota.poster_bytes = poster_bytes);
-        reserve_bytes(driver.catalog.count_reserved_bytes());
+        driver.update_quota(|quota| quota.reserve_unused_bytes(driver.catalog.count_reserved_bytes()));
         let (phase_driver, (phase_sender, is_match_live)) = (driver.clone(), watch::channel(true));
         let set_live = move |is_live| {
             phase_sender.send_replace(is_live);

@@ -128,6 +128,9 @@ impl Driver {
                     state.queued_eviction_count += 1;
                     _ = state.cache_operations.send(CacheOperation::Evict(lengths));
                 }
+                PlacementOutput::Retire(ranges) => {
+                    self.update_delivery(|delivery, _, outputs| delivery.set_retired_contents(&ranges, outputs));
+                }
                 PlacementOutput::Recorded { role, sequence, is_full, holdings } => {
                     let record = PlacementRecord { role, sequence, is_full, holdings };
                     _ = state.records.as_ref().map(|records| records.send(record));

@@ -318,7 +318,7 @@ mod tests {
         let mut piece = vec![1; VenueParameters::reference(50).geometry.piece_bytes() as usize];
         let family = SubsetFamily::Balanced { role_count: 100 };
         let layout = Layout { content: CONTENT, source_piece_count: 2240, placed_piece_count: 2800, family };
-        let entry = AssignmentEntry { layout, encoding_hash: [1; 32], piece_count: 1 };
+        let entry = AssignmentEntry { layout, encoding_hash: [1; 32], piece_count: 1, min_piece_count: 0 };
         let (cache, mut pieces) = (&phone.driver.storage.cache, Vec::new());
         cache.store_pieces(Default::default(), &entry, 0, &piece).unwrap();
         cache.list_pieces(CONTENT, &mut pieces);
@@ -342,7 +342,8 @@ mod tests {
         let bytes = vec![1; usize::from(piece_count) * VenueParameters::reference(50).geometry.piece_bytes() as usize];
         let family = SubsetFamily::Balanced { role_count: 100 };
         let layout = Layout { content: CONTENT, source_piece_count: 2240, placed_piece_count: 2800, family };
-        let entry = AssignmentEntry { layout, encoding_hash: [1; 32], piece_count: piece_count.into() };
+        let entry =
+            AssignmentEntry { layout, encoding_hash: [1; 32], piece_count: piece_count.into(), min_piece_count: 0 };
         let (cache, mut pieces) = (&phone.driver.storage.cache, Vec::new());
         cache.store_pieces(Default::default(), &entry, 0, &bytes).unwrap();
         cache.list_pieces(CONTENT, &mut pieces);

@@ -218,6 +218,8 @@ impl Planner {
         }
         self.recover_estimates(now);
         let slot = self.cell.insert_request(now, view, phone, &spec);
+        let clip = &self.cell.clips[self.cell.requests[slot].clip];
+        self.cell.requests[slot].withdrawn_pieces = clip.collect_withdrawn_pieces(&self.cell.phones);
         self.check_request(now, view, slot, Occasion::Arrival(&spec)).map_err(|Overloaded| {
             self.remove_request(slot);
             self.draw_refusal(RefusalReason::Overloaded)

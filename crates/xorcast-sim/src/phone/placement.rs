@@ -125,6 +125,7 @@ impl PlacementDriver {
                     PlacementOutput::Recorded { sequence, is_full, holdings, .. } => {
                         driver.record_ack(sequence, is_full, &holdings)
                     }
+                    PlacementOutput::Retire(_) => {}
                     PlacementOutput::Evict(_) => unreachable!("the cache was empty"),
                     PlacementOutput::Store(..) | PlacementOutput::Radio(_) => {
                         unreachable!("the phone has no radio link yet")
@@ -200,6 +201,9 @@ impl PhoneNode {
                 PlacementOutput::Radio(command) => runtime.radio_commands.push((self.id, command)),
                 PlacementOutput::Evict(lengths) => {
                     lengths.into_iter().for_each(|(content, length)| driver.cache.set_prefix_length(content, length));
+                }
+                PlacementOutput::Retire(ranges) => {
+                    self.call_phone(now, runtime, |phone, outputs| phone.set_retired_contents(&ranges, outputs));
                 }
                 PlacementOutput::Recorded { sequence, is_full, holdings, .. } => {
                     driver.measure_placement_times(to_seconds(now), &holdings, runtime);

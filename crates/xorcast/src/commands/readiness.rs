@@ -38,13 +38,21 @@ pub fn run(Arguments { cell, api }: Arguments) -> anyhow::Result<()> {
     })
 }
 
+/// It states a percentage of 100 only if every clip is placed, and the assignments therefore are final and fill the quotas.
 fn format_placement(progress: &PlacementProgress) -> String {
-    let PlacementProgress { enrolled_phone_count, complete_phone_count, .. } = progress;
-    let percentage = 100 * progress.recorded_piece_count / progress.assigned_piece_count.max(1);
+    let PlacementProgress { enrolled_phone_count, complete_phone_count, unplaced_clip_count, .. } = progress;
+    let is_final = progress.is_allocation_current && *unplaced_clip_count == 0;
+    let pieces = match 100 * progress.recorded_piece_count / progress.assigned_piece_count.max(1) {
+        100 if !is_final => "their assigned pieces recorded".to_owned(),
+        percentage => format!("{percentage}% of pieces recorded"),
+    };
+    let unplaced = match unplaced_clip_count {
+        0 => String::new(),
+        1 => "\n1 clip is on no phone.".to_owned(),
+        count => format!("\n{count} clips are on no phone."),
+    };
     let notice = if progress.is_allocation_current { "" } else { " The allocation is being recomputed." };
-    format!(
-        "Placement: {complete_phone_count} of {enrolled_phone_count} phones complete, {percentage}% of pieces recorded.{notice}"
-    )
+    format!("Placement: {complete_phone_count} of {enrolled_phone_count} phones complete, {pieces}.{notice}{unplaced}")
 }
 
 fn format_cells(readiness: &Readiness) -> String {
@@ -69,5 +77,30 @@ fn format_missing_clips(cell: &CellReadiness) -> String {
     match cell.at_tolerated_refusals.missing_clip_ids.as_slice() {
         [] => "The cell could rebuild every clip.".to_owned(),
         clip_ids => format_table(["CLIP", "NEEDS THE ORIGIN AT"], clip_ids.iter().map(format_row)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn placement_is_not_100_percent_beside_an_unplaced_clip_or_an_outdated_allocation() {
+        for (unplaced_clip_count, is_allocation_current, expected) in [
+            (0, true, "100% of pieces recorded."),
+            (3, true, "their assigned pieces recorded.\n3 clips are on no phone."),
+            (0, false, "their assigned pieces recorded. The allocation is being recomputed."),
+        ] {
+            let progress = PlacementProgress {
+                is_allocation_current,
+                unplaced_clip_count,
+                enrolled_phone_count: 2,
+                complete_phone_count: 2,
+                assigned_piece_count: 50,
+                recorded_piece_count: 50,
+                ..Default::default()
+            };
+            assert_eq!(format_placement(&progress), format!("Placement: 2 of 2 phones complete, {expected}"));
+        }
     }
 }

@@ -13,7 +13,9 @@ fn transcode_value<T: DeserializeOwned>(value: impl Serialize) -> T {
     decode_stored(&encode_stored(&value)).expect("the current type reads its value of format version 4")
 }
 
-pub fn convert_state(state: version4::State) -> VenueState {
+pub fn convert_state(mut state: version4::State) -> VenueState {
+    // An allocation that the download limit has kept from its optimum is replaced like a top-up.
+    state.allocation.update.is_top_up |= state.allocation.update.allocation.unallocated_millionths > 0;
     VenueState {
         phase: transcode_value(state.phase),
         first_live_content: transcode_value(state.first_live_content),

@@ -65,7 +65,11 @@ pub fn describe_readiness(
         None => ("–".to_owned(), "being computed".to_owned()),
     };
     let progress = progress.cloned().unwrap_or_default();
-    let allocation = if progress.is_allocation_current { "all allocated" } else { "the allocation is being updated" };
+    let allocation = match progress.unplaced_clip_count {
+        _ if !progress.is_allocation_current => "the allocation is being updated".to_owned(),
+        0 => "all allocated".to_owned(),
+        count => format!("{} on no phone", format_count(count as u64)),
+    };
     let figures = vec![
         Figure::new("Cells ready", ready_value, ready_note),
         Figure::with_share(
