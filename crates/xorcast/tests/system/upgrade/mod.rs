@@ -255,6 +255,8 @@ async fn backup_restores() {
 
 async fn check_release_tutorial(release: &str) {
     let page = fs::read_to_string(extract_archive(release).path().join("match-week.md")).unwrap();
+    // Two clips of the tutorial are on no phone, which earlier releases reported as 100%.
+    let page = page.replace("100% of pieces recorded.", "their assigned pieces recorded.\n2 clips are on no phone.");
     crate::match_week::check_tutorial(&page).await;
 }
 
