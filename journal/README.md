@@ -15,16 +15,12 @@ The testers' scripts that these files mention are not in the repository.
 - [A WebM or MKV file without a duration that is cut between clusters replaces a complete version](bugs/cut-matroska-without-duration.md)
 - [The playlist of an MPEG-TS clip from an earlier release is partly an estimate during the download](bugs/earlier-transport-stream-estimate.md)
 - [A phone that enrols before any origin has returned loses its layouts](bugs/enrolment-before-origin-reverts-layouts.md)
-- [Admission counts on pieces that phones are about to evict](bugs/eviction-after-admission.md)
 - [Requests that are accepted during the fill in `placement` can be late](bugs/fills-delay-accepted-requests.md)
 - [A sharer can start one order after its data directory was deleted](bugs/first-order-after-directory-deletion.md)
 - [Fills that began in `placement` stay outside the cap after `phase live`](bugs/free-fills-outlast-kickoff.md)
-- [Nearly full sharers delete requested copies together](bugs/full-sharers-delete-requested-copies.md)
 - [A directory from a time of fast clocks can displace a restore at which no origin ran](bugs/future-history-without-origins.md)
 - [An idle phone without a radio link can miss catalog changes for a minute](bugs/idle-phone-without-radio-misses-catalog.md)
-- [One open request for a popular clip blocked every top-up](bugs/light-traffic-blocks-top-up.md)
 - [A clip whose only origin is down cannot be replaced by a smaller piped file](bugs/lost-clip-not-replaceable.md)
-- [A sharer that evicts over 64 files within one deadline deletes some early](bugs/many-evictions-delete-early.md)
 - [Two full fault tests with mass crashes fail on four cores](bugs/mass-crash-delays-refusals.md)
 - [A cell moved back to a replica that a few phones could not reach](bugs/move-back-strands-phones.md)
 - [A move stops the only replica of suspended phones](bugs/move-ignores-paused-phones.md)
@@ -43,7 +39,6 @@ The testers' scripts that these files mention are not in the repository.
 - [Replacing a clip with a piped file waits for minutes in a busy match](bugs/replacement-waits-in-busy-match.md)
 - [After a restore, clips keep the layouts of a lost catalog](bugs/restore-adopts-layouts-of-lost-catalog.md)
 - [A restore during a partly installed rotation forms no cluster](bugs/restore-during-rotation.md)
-- [After a restore, phones delete the pieces that they have stored since the backup](bugs/restore-evicts-refilled-pieces.md)
 - [`status` does not name the posters, titles and other writes that a restore undoes](bugs/restore-undoes-unnamed-writes.md)
 - [`keys retire` missed a radio that only phones can reach](bugs/retirement-misses-unreachable-radio.md)
 - [After a reboot of all replicas on earlier disk images, the old state is served while the origins are down](bugs/rollback-without-origins.md)
@@ -55,12 +50,7 @@ The testers' scripts that these files mention are not in the repository.
 - [Without an outage reserve, requests are late when a small cell loses nearly all of its sharers](bugs/small-cell-sharer-loss.md)
 - [Phones that resume reading together get their buffered data above the cap](bugs/stalled-readers-exceed-cap.md)
 - [Requests are late when stalls coincide with a sharer loss at its limit](bugs/stalls-with-tolerated-sharer-loss.md)
-- [Takedowns make a phone with a large quota evict other clips](bugs/takedown-evicts-other-clips.md)
-- [A top-up deletes a clip that was published earlier in the same match](bugs/top-up-evicts-earlier-top-up.md)
-- [A match's top-ups allocate more than the quota](bugs/top-ups-overcommit-quota.md)
-- [Undoing a mistaken `typical_quota_bytes` leaves clips unrebuildable for several matches](bugs/undone-quota-change-keeps-placement.md)
 - [The planner kept ordering a clip's only holder, whose frames reached nobody](bugs/unheard-sender-keeps-orders.md)
-- [No phone stores a clip that is published just before a match](bugs/unplaced-clip-at-kickoff.md)
 - [A cache that is not verified within 2.8 s counts as intact](bugs/unverified-cache-counts-as-intact.md)
 - [The origin sends the pieces of a tail clip that an unfinished cache lacks](bugs/warm-up-of-tail-clips.md)
 
@@ -131,6 +121,7 @@ The testers' scripts that these files mention are not in the repository.
 - [Replicas whose files were at revision 0 began an empty cluster beside running origins](bugs/empty-cluster-ignores-origins.md)
 - [A sharer's evicted clips exceeded the storage limit](bugs/evicted-clips-exceed-limits.md)
 - [An evicted copy could supply less than admission had counted on](bugs/evicted-copy-supplies-less.md)
+- [Admission counts on pieces that phones are about to evict](bugs/eviction-after-admission.md)
 - [After a takeover, an excluded sender stalled a new clip's placement](bugs/excluded-sender-stalls-placement.md)
 - [A truncated copy passed its check if the origins were unreachable](bugs/failed-download-skips-truncation-check.md)
 - [An opt-out whose write had failed was not written again](bugs/failed-opt-out-write-not-retried.md)
@@ -152,6 +143,7 @@ The testers' scripts that these files mention are not in the repository.
 - [A sharer transmitted for up to 10 s after its data directory was deleted](bugs/frames-after-directory-deletion.md)
 - [On a full disk, a lower quota freed no space](bugs/full-disk-blocks-eviction.md)
 - [Requests were late without a fault when no relay buffer was free](bugs/full-relay-buffers.md)
+- [Nearly full sharers delete requested copies together](bugs/full-sharers-delete-requested-copies.md)
 - [A directory from a time of fast clocks displaced a later restore](bugs/future-history-displaces-restore.md)
 - [After a brief clock fault, one old directory replaced two current ones](bugs/future-term-history.md)
 - [The gateway served another clip for a taken-down ID](bugs/gateway-stem-serves-other-clip.md)
@@ -171,6 +163,7 @@ The testers' scripts that these files mention are not in the repository.
 - [Joined MPEG-TS recordings refused their low rendition](bugs/joined-recordings-refuse-low-rendition.md)
 - [A browser could not play two concatenated MPEG-TS recordings](bugs/joined-transport-stream.md)
 - [Apps that are killed in the background and restarted make an idle venue refuse for 30 s](bugs/killed-background-app-keeps-reservation.md)
+- [A lagging replica undid a retirement on the phone](bugs/lagging-replica-undoes-retirement.md)
 - [A publication above 64 MiB of manifests and posters was not atomic](bugs/large-batch-not-atomic.md)
 - [Requests were late when a cell's last sharer left](bugs/last-relay-leaves.md)
 - [After a restore, a token that a late origin remembered survived the revocation of its issuer](bugs/late-origin-token-escapes-revocation.md)
@@ -181,6 +174,7 @@ The testers' scripts that these files mention are not in the repository.
 - [Sharers with slow reads kept their leases, and made healthy phones' requests late](bugs/lease-renewal-overtakes-orders.md)
 - [A directory that a restore under 0.3.0 had abandoned diverged when it returned after the upgrade](bugs/legacy-directory-diverges.md)
 - [The playlist parser lost audio and keys, and changed unchanged videos](bugs/lenient-playlist-parser.md)
+- [One open request for a popular clip blocked every top-up](bugs/light-traffic-blocks-top-up.md)
 - [Storage that the download limit left empty stayed empty](bugs/limited-allocation-not-continued.md)
 - [A cut link between the origins stalled every change, also outside a match](bugs/link-cut-stalls-rollout.md)
 - [The current listed URL answered 404 after `clip segment`](bugs/listed-url-404-after-segment.md)
@@ -199,6 +193,7 @@ The testers' scripts that these files mention are not in the repository.
 - [After an upgrade, an unchanged low rendition with a start offset was refused](bugs/low-rendition-start-offset.md)
 - [The planner kept ordering a lying sender that all requesters had reported](bugs/lying-sole-holder.md)
 - [A publication was confirmed although no origin had its file](bugs/manifest-without-file.md)
+- [A sharer that evicts over 64 files within one deadline deletes some early](bugs/many-evictions-delete-early.md)
 - [A merge during a match stops a radio that only phones can reach](bugs/merge-stops-radio-behind-firewall.md)
 - [A part with a misspelled `batch_id` was committed at once](bugs/misspelled-batch-id.md)
 - [Shortly after a partition, a move stops the only replica that phones reach](bugs/move-counts-dead-connections.md)
@@ -277,6 +272,7 @@ The testers' scripts that these files mention are not in the repository.
 - [`readiness` briefly counted no phone after `phase placement`](bugs/readiness-counts-no-phone-after-match.md)
 - [`readiness` reported 89% of requests where the cell served 52%](bugs/readiness-ignores-bus-loss.md)
 - [With `replicas_per_phone`, `readiness` omits phones for about a second](bugs/readiness-lags-with-replicas-per-phone.md)
+- [`readiness` said 100% beside unused quota or unplaced clips, and used the expected supply](bugs/readiness-overstates-placement.md)
 - [Concurrent `readiness` queries wait in turn for a blocked replica](bugs/readiness-queues-behind-blocked-replica.md)
 - [A refused `config add-cell` made a later one do nothing](bugs/refused-add-cell-stays-pending.md)
 - [After a partition of a planner, an idle cell refuses repeated requests, and they stay open](bugs/refused-request-stays-open.md)
@@ -305,6 +301,7 @@ The testers' scripts that these files mention are not in the repository.
 - [Running phones ignored a changed `replicas_per_phone`](bugs/replicas-per-phone-not-followed.md)
 - [Publishing a lost clip again repaired nothing](bugs/republication-repairs-nothing.md)
 - [A repeated publication stored a low rendition without its duration and segments](bugs/republish-strips-low-segments.md)
+- [A phone that restarted during a match evicted pieces for posters](bugs/restart-evicts-pieces-for-posters.md)
 - [A restarted planner can release suspended phones' capacity in favour of phones that have left](bugs/restart-releases-suspended-requests.md)
 - [After a takeover, the earlier requests of restarted apps made an idle venue refuse for 30 s](bugs/restarted-apps-book-dead-requests.md)
 - [A restarted planner never retook its cell from a replica without phones](bugs/restarted-planner-never-retakes-cell.md)
@@ -314,6 +311,7 @@ The testers' scripts that these files mention are not in the repository.
 - [After a restore of a backup without phones, a takedown changed the layouts of stored clips](bugs/restore-changes-layouts.md)
 - [After a restore, phones that had enrolled since the backup deleted their caches](bugs/restore-discards-caches.md)
 - [A restore revived takedowns unnoticed, and origins then deleted the later clips](bugs/restore-drops-later-clips.md)
+- [After a restore, phones delete the pieces that they have stored since the backup](bugs/restore-evicts-refilled-pieces.md)
 - [After a restore, caches stayed 62% empty although no phone had enrolled](bugs/restore-limits-first-fill.md)
 - [A restore did not name a publication that was confirmed just before the loss](bugs/restore-misses-last-publication.md)
 - [A restore revived a revocation or a takedown that was confirmed just before the loss](bugs/restore-misses-last-writes.md)
@@ -399,6 +397,7 @@ The testers' scripts that these files mention are not in the repository.
 - [One suspended phone makes a replica's move refuse all requests](bugs/suspended-phone-pauses-admission.md)
 - [Suspended apps block the move of a replica](bugs/suspended-phones-block-move.md)
 - [A brief suspension postponed a request by up to 80 s](bugs/suspended-request-postponed.md)
+- [Takedowns make a phone with a large quota evict other clips](bugs/takedown-evicts-other-clips.md)
 - [Phones keep a taken-down clip while fans request other clips](bugs/takedown-not-purged-under-load.md)
 - [After a takedown or replacement, phones deleted a new clip while its requests were open](bugs/takedown-purges-requested-copies.md)
 - [A taken-down ID that ends with an extension names another clip](bugs/taken-down-id-with-extension.md)
@@ -409,6 +408,8 @@ The testers' scripts that these files mention are not in the repository.
 - [Phones that receive nothing could keep a new clip from the whole cell](bugs/test-piece-blocks-placement.md)
 - [An HTML page replaced an AVI clip](bugs/text-replaces-unread-video.md)
 - [Running phones ignored a changed `tolerated_stall_s`](bugs/tolerated-stall-not-followed.md)
+- [A top-up deletes a clip that was published earlier in the same match](bugs/top-up-evicts-earlier-top-up.md)
+- [A match's top-ups allocate more than the quota](bugs/top-ups-overcommit-quota.md)
 - [An MPEG-TS clip's duration lacked its longer audio and its long frames](bugs/transport-stream-duration.md)
 - [A seek in an MPEG-TS clip could hang or miss its position while the playlist was an estimate](bugs/transport-stream-estimated-playlist.md)
 - [The fan page skipped frames of joined MPEG-TS recordings whose timestamps step forward](bugs/transport-stream-forward-step.md)
@@ -418,7 +419,9 @@ The testers' scripts that these files mention are not in the repository.
 - [Truncated CMAF, MP3, AC-3 and AAC segments replaced a complete HLS video](bugs/truncated-cmaf-and-audio-segments.md)
 - [A truncated FLV, WMV, Ogg, MXF or MPEG program stream replaced a complete one](bugs/truncated-opaque-video-replaces.md)
 - [An invalid write was committed and exhausted the replicas' memory, and an accepted duration aborted phones](bugs/unbounded-write.md)
+- [Undoing a mistaken `typical_quota_bytes` leaves clips unrebuildable for several matches](bugs/undone-quota-change-keeps-placement.md)
 - [An unknown ID with a dot changed another clip](bugs/unknown-id-changes-other-clip.md)
+- [No phone stores a clip that is published just before a match](bugs/unplaced-clip-at-kickoff.md)
 - [A revocation or a retirement took an unreachable origin for a stopped one](bugs/unreachable-server-counts-as-stopped.md)
 - [After a failover between origins, the cap cannot be raised during a match](bugs/unreached-origin-blocks-cap-raise.md)
 - [A read error in a symbol log failed the request](bugs/unreadable-symbol-log-fails-request.md)

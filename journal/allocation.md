@@ -80,6 +80,8 @@ The goal was 8 points above every other scheme. Against `random` with our alloca
 
 ## Top-up
 
+The limits on what a top-up shrinks, and the download limit, [have since been replaced](allocation-without-history.md).
+
 Front-loaded arrivals, 15% of requests for six highlights, 10% absent, 30% partial fills; 2 seeds.
 
 | Origin time per highlight | `coded` served | Coded share | `multicast` served |

@@ -17,3 +17,5 @@ evicts more files within one deadline [deletes the smallest early](many-eviction
 
 **Tests.** `evictions::evicted_clip_outlasts_a_burst_of_completions` and `evictions::evicted_clip_sends_its_recovery_pieces` in xorcast-phone-core, and
 `admission_books_the_loss_of_evicted_copies_although_they_have_recovery_pieces` in xorcast-planner, failed without the fix. It has not been run on real processes.
+
+Evicted copies are now [withdrawn and released](../eviction.md), and these tests begin with `withdrawn_clip`.

@@ -1,6 +1,6 @@
 # Admission counts on pieces that phones are about to evict
 
-State: open
+State: fixed
 
 An independent model tester (core) found it.
 
@@ -21,4 +21,6 @@ Extrapolated, not run: 1.5 s for a replica with 13 reference cells, which exceed
 None was late without the change of phase, or if the requests came 10 s later. `get_record_limit_revision` applies no limit until the top-up is replaced, which the open requests defer. But a phone that enrols in `placement` gets no fill grant, so it evicts its surplus at once.
 Applying the limit in every `placement` phase was not tried. It would also discount the surplus of phones that have not enrolled again, which `pieces_beyond_the_assignment_count_while_phones_keep_them` forbids, and add the cost above while the match's requests are open.
 
-**Tests** (control). `admission_outside_a_match_does_not_count_on_pieces_beyond_the_assignment` and `request_is_priced_again_if_an_allocation_is_committed_before_it` failed without the fix. `accepted_request_keeps_the_surplus_on_which_it_counts_during_a_match` and `surplus_does_not_count_after_an_assignment_without_a_fill_grant` are expected to fail.
+**Final fix.** The text above describes 0.4.0. [Evictions have two phases](../eviction.md), which replaced the assigned lengths and their cost.
+
+**Tests.** `eviction_waits_for_earlier_requests_in_every_phase_and_not_for_later_ones` and the rest of `evictions` (control), `withdrawn_pieces_serve_the_accepted_request_and_no_new_admission` (planner), and `withdrawn_pieces_stay_stored_and_recorded_until_their_eviction_is_permitted` (phone-core).

@@ -1,6 +1,6 @@
 # Nearly full sharers delete requested copies together
 
-State: open
+State: fixed
 
 An independent model tester (publishing) found this regression of [the fix for the disk reserve](watched-clips-exhaust-disk-reserve.md). Equally full sharers had watched one uncached clip and three cached ones.
 A fan per cell was accepted for the uncached clip, and the sharers played another. Up to 3 of 6 requests were late, and the slowest took 28.8 s.
@@ -17,5 +17,6 @@ Marking the copies of a nearly full phone as evicted has not been tried. It woul
 
 **Cost.** Each deletion lists the cached pieces of up to 64 clips.
 
-**Tests.** In xorcast-phone-core, `full_disk_deletes_the_copy_of_a_cached_clip_first` and `full_disk_deletes_the_least_recently_used_of_equally_cached_copies` failed without the fix.
-`full_disk_keeps_an_ordered_copy_among_uncached_ones` is expected to fail.
+**Final fix.** The text above describes 0.4.0. [Evictions have two phases](../eviction.md): a nearly full sharer withdraws copies before it needs their space, and the planner releases those that no request needs. A download that still finds no space deletes one at once; see the limits there.
+
+**Tests.** `full_disk_keeps_a_requested_copy_among_uncached_ones` (phone-core) and `planner_releases_a_withdrawn_copy_when_the_earlier_requests_have_ended` (control).

@@ -1,6 +1,6 @@
 # One open request for a popular clip blocked every top-up
 
-State: open
+State: fixed
 
 **Finder.** An independent model tester (core).
 
@@ -18,5 +18,6 @@ and keeps at least 24 copies in a cell, so the origin supplies about 0.2% of its
 After a reduction of `typical_quota_bytes`, the amounts of all partial clips fall, although no phone's quota need have changed. `set_allocation` compares those amounts, so a request for any such clip still blocks the top-up.
 A revision between matches also still waits for the requests for the clips that it shrinks.
 
-**Tests.** `open_request_does_not_block_a_top_up` (control) and `top_up_takes_its_storage_from_clips_without_open_requests` (placement) fail without the fix.
-`open_request_does_not_block_a_top_up_after_a_reduction_of_the_typical_quota` (control) and `top_up_shrinks_no_requested_clip_if_all_whole_clips_have_requests` (placement) are expected to fail.
+**Final fix.** The text above describes 0.4.0. [Evictions have two phases](../eviction.md), so an allocation ignores open requests. The protection of requested clips is gone, and a burst defers an allocation only for `forecast_burst_s`.
+
+**Tests.** `open_request_does_not_block_a_top_up_after_a_reduction_of_the_typical_quota` failed without the fix; `continuous_requests_defer_the_allocation_for_one_forecast_burst` covers the burst (both control).

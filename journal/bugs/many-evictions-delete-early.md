@@ -1,6 +1,6 @@
 # A sharer that evicts over 64 files within one deadline deletes some early
 
-State: open
+State: fixed
 
 This is the remainder of [bug-evicted-copy-supplies-less](evicted-copy-supplies-less.md), found by reading its fix. Admission can have counted on the deleted copy, which is the smallest.
 If all holders of an uncached clip delete it together, the origin has work that no admission has booked. Only a test shows the deletion, and no late request has been seen.
@@ -11,4 +11,6 @@ If all holders of an uncached clip delete it together, the origin has work that 
 
 **Left to try.** Letting the planner name the copies that accepted requests need, so that the phone deletes others.
 
-**Test.** `evictions::evicted_clip_outlasts_many_completions_of_small_files` in xorcast-phone-core is expected to fail.
+**Final fix.** The text above describes 0.4.0. [Evictions have two phases](../eviction.md): a withdrawn copy stays until the planner releases it, and a phone with a full `Status` offers no new one.
+
+**Tests.** `withdrawn_clip_outlasts_many_completions_of_small_files` (phone-core) failed without the fix.

@@ -14,3 +14,5 @@ the enrolments, so the first allocation with the origins' configuration was the 
 **Cost.** If no phone had enrolled, a moderate increase with a new forecast no longer reaches the optimum before the next match.
 
 **Test.** `restoration::slightly_larger_quota_keeps_the_download_limit_after_a_restore_without_phones` in crates/xorcast-control failed without the fix.
+
+The download limit and these tests [have since been removed](../allocation-without-history.md).

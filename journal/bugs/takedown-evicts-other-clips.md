@@ -1,6 +1,6 @@
 # Takedowns make a phone with a large quota evict other clips
 
-State: open
+State: fixed
 
 An independent model tester (operator) took down 6 of 20 clips. A phone that stored all of them whole then deleted 22% of each other clip.
 
@@ -12,4 +12,6 @@ An independent model tester (operator) took down 6 of 20 clips. A phone that sto
 
 **Rejected without a trial.** Leaving the same bytes empty on every large phone would exceed its download limit. A full fix needs assignments that depend on each phone's records.
 
-**Tests** (placement). `takedown_evicts_no_other_clip_from_a_phone_with_twice_the_catalog_as_quota` failed without the fix. `takedown_of_whole_clips_evicts_no_other_clip_from_a_phone_with_a_large_quota` is expected to fail.
+**Final fix.** The text above describes 0.4.0. [The allocation has no history](../allocation-without-history.md) and leaves no storage empty, and a phone evicts only for space.
+
+**Tests.** `takedown_of_whole_clips_evicts_no_other_clip_from_a_phone_with_a_large_quota` (placement) failed without the fix.

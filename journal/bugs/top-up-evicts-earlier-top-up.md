@@ -1,6 +1,6 @@
 # A top-up deletes a clip that was published earlier in the same match
 
-State: open
+State: fixed
 
 An independent model tester (core) found it.
 
@@ -18,4 +18,6 @@ An independent model tester (core) found it.
 
 A fix must drop the minimums of the least popular clips when they do not all fit.
 
-**Test.** `later_top_ups_keep_an_unpopular_clip_of_the_same_match_rebuildable` (placement) is expected to fail.
+**Final fix.** The text above describes 0.4.0. [The allocation has no history](../allocation-without-history.md). Every clip of the match has its minimum in each top-up, most popular first, within half of the quota.
+
+**Tests.** `later_top_ups_keep_an_unpopular_clip_of_the_same_match_rebuildable` (placement) failed without the fix.

@@ -1,6 +1,6 @@
 # A match's top-ups allocate more than the quota
 
-State: open
+State: fixed
 
 An independent model tester (placement) found it.
 
@@ -13,4 +13,6 @@ Phones stay within their quotas, because `count_pieces_per_clip` scales every cl
 **Fix.** None was attempted. The capacity must be the quota, and the least popular clips must lose their minimums if they do not all fit.
 The [undone attempt to keep earlier top-ups](top-up-evicts-earlier-top-up.md) made the excess accumulate, to 1.75 quotas. [Keeping requested clips](light-traffic-blocks-top-up.md) does not change the total.
 
-**Tests** (placement). `top_ups_stay_within_the_quota` is expected to fail. `excess_of_top_ups_does_not_accumulate_with_or_without_open_requests` passes.
+**Final fix.** The text above describes 0.4.0. [The allocation has no history](../allocation-without-history.md): the minimums are part of one priority order, which is cut at the quota.
+
+**Tests.** `top_ups_stay_within_the_quota` (placement) failed without the fix. `allocation_does_not_depend_on_earlier_allocations` (control) checks the quota after every step.

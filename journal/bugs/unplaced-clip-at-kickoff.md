@@ -1,6 +1,6 @@
 # No phone stores a clip that is published just before a match
 
-State: open
+State: fixed
 
 An independent model tester (core) found it.
 
@@ -14,4 +14,6 @@ An independent model tester (core) found it.
 
 **Remainder.** An entry of one piece looks like rounding, so it stays empty until the match ends. Filling those would cost a broadcast for each small clip after every top-up.
 
-**Tests.** `finished_fill_stores_an_earlier_clip_that_it_lacks_and_ignores_the_rounding_of_others` (phone-core) and `live_match_does_not_count_a_phone_as_complete_that_lacks_an_earlier_clip` (control) failed without the fix. `finished_fill_stores_an_earlier_clip_with_one_piece_per_phone` (phone-core) is expected to fail.
+**Final fix.** The text above describes 0.4.0. [The allocation has no history](../allocation-without-history.md). Each entry has a rebuild minimum, below which a phone fills it during a match and does not count as complete. Both rounding rules are gone.
+
+**Tests.** `finished_fill_stores_an_earlier_clip_with_one_piece_per_phone` (phone-core) failed without the fix.
