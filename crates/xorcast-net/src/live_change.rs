@@ -134,7 +134,7 @@ impl ClusterConfig {
 
 #[cfg(test)]
 mod tests {
-    use xorcast_proto::{Scheme, Timestamp};
+    use xorcast_proto::Scheme;
 
     use super::*;
     use crate::rollout::tests::{ORIGINS, REPLICAS, create_survey, generate_config};
@@ -146,28 +146,32 @@ mod tests {
     const RAISE_CAP: Edit = |config| config.venue.origin_mbit_s *= 2.0;
     const LOWER_CAP: Edit = |config| config.venue.origin_mbit_s /= 2.0;
 
-    fn describe_unsafe_changes(config: &ClusterConfig, edits: &[Edit]) -> String {
+    fn apply_edits(config: &ClusterConfig, edits: &[Edit]) -> ClusterConfig {
         let mut next = config.clone();
         edits.iter().for_each(|edit| edit(&mut next));
-        config.list_unsafe_changes(&next).join(", ")
+        next
+    }
+
+    fn describe_unsafe_changes(config: &ClusterConfig, edits: &[Edit]) -> String {
+        config.list_unsafe_changes(&apply_edits(config, edits)).join(", ")
     }
 
     #[test]
-    fn changes_that_keep_capacity_are_safe() {
+    fn higher_rates_the_forecast_and_addresses_need_no_restart() {
         let config = generate_config(3, 2);
         let edits: [Edit; _] = [
             |config| config.venue.bus_mbit_s *= 2.0,
-            |config| config.venue.origin_mbit_s *= 2.0,
-            |config| config.venue.bus_loss = 0.0,
-            |config| config.venue.bus_turnaround_us = 0.0,
-            |config| config.venue.control_rtt_ms = 1.0,
             |config| (config.venue.forecast_request_share, config.venue.forecast_burst_s) = (1.0, 10.0),
-            |config| (config.venue.cell_count, config.radios[0].cells.end) = (41, 41),
-            |config| config.trust = generate_config(1, 1).trust,
+            RAISE_CAP,
+            MOVE_REPLICA,
+            MOVE_ORIGIN,
         ];
         for edit in edits {
             assert_eq!(describe_unsafe_changes(&config, &[edit]), "");
+            assert!(!config.needs_restart(&apply_edits(&config, &[edit])));
         }
+        let without_bus = apply_edits(&config, &[|config| config.venue.bus_mbit_s = 0.0]);
+        assert!(without_bus.needs_restart(&config) && config.needs_restart(&apply_edits(&config, &[LOWER_CAP])));
     }
 
     #[test]
@@ -176,13 +180,15 @@ mod tests {
         let cases: [(Edit, &str); _] = [
             (|config| config.venue.bus_mbit_s = 1.0, "lower `venue.bus_mbit_s`"),
             (|config| config.venue.origin_mbit_s = 1.0, "lower `venue.origin_mbit_s`"),
-            (|config| config.venue.bus_loss = 0.8, "raise `venue.bus_loss`"),
-            (|config| config.venue.bus_turnaround_us = 50_000.0, "raise `venue.bus_turnaround_us`"),
-            (|config| config.venue.control_rtt_ms = 2000.0, "raise `venue.control_rtt_ms`"),
+            (|config| config.venue.bus_loss = 0.8, "change `venue.bus_loss`"),
+            (|config| config.venue.bus_turnaround_us = 50_000.0, "change `venue.bus_turnaround_us`"),
+            (|config| config.venue.control_rtt_ms = 2000.0, "change `venue.control_rtt_ms`"),
             (|config| config.venue.scheme = Scheme::Origin, "change `venue.scheme`"),
             (|config| config.venue.deadline_s = 30.0, "change `venue.deadline_s`"),
             (|config| config.venue.typical_quota_bytes = 0, "change `venue.typical_quota_bytes`"),
             (|config| config.venue.tolerated_sharer_loss = 0.0, "change `venue.tolerated_sharer_loss`"),
+            (|config| config.venue.cell_count = 41, "change `venue.cell_count`"),
+            (|config| config.trust = generate_config(1, 1).trust, "change the keys"),
             (|config| config.emulate_control_rtt = true, "change `emulate_control_rtt`"),
             (|config| config.replicas_per_phone = Some(2), "change `replicas_per_phone`"),
             (|config| config.origins.push(config.origins[0].clone()), "add an origin"),
@@ -198,27 +204,24 @@ mod tests {
     /// `states` are those of [`create_survey`]; the current revision is 1.
     fn find_condition(states: &str, edits: &[Edit], is_live: bool) -> ChangeCondition {
         let (current, survey) = create_survey(states);
-        let mut next = current.clone();
-        edits.iter().for_each(|edit| edit(&mut next));
-        survey.find_change_condition(&current, &next, is_live)
+        survey.plan_config_change(&current, &apply_edits(&current, edits), is_live)
     }
 
     #[test]
     fn condition_depends_on_the_phase_and_on_the_other_servers() {
         use ChangeCondition::{NoOpenRequest, Wait};
         let cases: [(&str, &[Edit], bool, ChangeCondition); _] = [
-            ("NN NNN", &[MOVE_REPLICA], true, ChangeCondition::None),
-            ("NN NNN", &[MOVE_ORIGIN], true, ChangeCondition::None),
-            ("N-N NNN", &[MOVE_ORIGIN], true, ChangeCondition::None),
+            ("NN NNN", &[MOVE_REPLICA], false, NoOpenRequest),
+            ("NN NNN", &[MOVE_ORIGIN], false, NoOpenRequest),
+            ("N-N NNN", &[MOVE_ORIGIN], false, NoOpenRequest),
             ("- -NN", &[MOVE_REPLICA, MOVE_ORIGIN], true, ChangeCondition::None),
             ("N N", &[RAISE_CAP], true, ChangeCondition::None),
-            ("N- NN-", &[RAISE_CAP], false, ChangeCondition::None),
+            ("-n NN-", &[RAISE_CAP], true, ChangeCondition::None),
             ("NN NNN", &[LOWER_CAP], false, NoOpenRequest),
             ("N NNN", &[MOVE_ORIGIN], false, NoOpenRequest),
             ("Nn NNN", &[MOVE_ORIGIN], false, Wait(Dependency::Readiness(ORIGINS[1]))),
-            ("Nn NNN", &[RAISE_CAP], true, Wait(Dependency::Readiness(ORIGINS[1]))),
             ("NN NnN", &[MOVE_REPLICA], false, Wait(Dependency::Readiness(REPLICAS[1]))),
-            ("NO NNN", &[MOVE_REPLICA], true, Wait(Dependency::Restart(ORIGINS[1]))),
+            ("NO NNN", &[MOVE_REPLICA], false, Wait(Dependency::Restart(ORIGINS[1]))),
         ];
         for (states, edits, is_live, expected) in cases {
             assert_eq!(find_condition(states, edits, is_live), expected, "{states}");
@@ -227,11 +230,9 @@ mod tests {
             ("NN NN-", &[MOVE_REPLICA], false, "cannot move replica 0 while replica 2 is down"),
             ("N- NNN", &[MOVE_ORIGIN], false, "cannot move origin 0 while origin 1 is down"),
             ("NN NNN", &[MOVE_REPLICA, MOVE_ORIGIN], false, "one at a time"),
-            ("NN NN-", &[RAISE_CAP], true, "while replica 2 is down"),
-            ("-N NNN", &[RAISE_CAP], true, "while origin 0 is down"),
             ("NN NNN", &[LOWER_CAP], true, "cannot lower `venue.origin_mbit_s` in the phase live"),
-            ("N NNN", &[MOVE_ORIGIN], true, "cannot move origin 0, which no other replaces"),
-            ("NN NN", &[MOVE_REPLICA], true, "cannot move replica 0, which no other replaces"),
+            ("NN NNN", &[MOVE_ORIGIN], true, "cannot move origin 0, which is running, in the phase live"),
+            ("NN NNN", &[MOVE_REPLICA], true, "set the phase to closed or stop the server"),
         ];
         for (states, edits, is_live, expected) in refusals {
             let condition = find_condition(states, edits, is_live);
@@ -239,15 +240,13 @@ mod tests {
         }
     }
 
-    /// Makes every replica report the origins' liveness, and then finds the condition of `edit` in the phase live.
+    /// Makes every replica report the origins' liveness, and then finds the condition of `edit` outside a match.
     fn find_condition_with_health(states: &str, is_origin_alive: [bool; 2], edit: Edit) -> ChangeCondition {
         let (current, mut survey) = create_survey(states);
         for sample in survey.replicas.0.iter_mut().flatten() {
             sample.report.is_origin_alive = is_origin_alive.into();
         }
-        let mut next = current.clone();
-        edit(&mut next);
-        survey.find_change_condition(&current, &next, true)
+        survey.plan_config_change(&current, &apply_edits(&current, &[edit]), false)
     }
 
     #[test]
@@ -256,8 +255,7 @@ mod tests {
         let condition = find_condition_with_health("-- NNN", [true, false], MOVE_ORIGIN);
         assert!(matches!(&condition, Refusal(text) if text.contains("while origin 1 is down")), "{condition:?}");
         assert_eq!(find_condition_with_health("-- NNN", [true, true], MOVE_ORIGIN), Unreachable(ORIGINS[1]));
-        assert_eq!(find_condition_with_health("-- NNN", [true, true], RAISE_CAP), Unreachable(ORIGINS[1]));
-        assert_eq!(find_condition_with_health("-N NNN", [true, true], MOVE_ORIGIN), ChangeCondition::None);
+        assert_eq!(find_condition_with_health("-N NNN", [true, true], MOVE_ORIGIN), ChangeCondition::NoOpenRequest);
         assert_eq!(find_condition_with_health("-- NNN", [false, false], MOVE_ORIGIN), ChangeCondition::None);
     }
 
@@ -273,78 +271,7 @@ mod tests {
         survey.replicas.0[1].as_mut().unwrap().report.connected_replicas.push(0);
         let mut next = current.clone();
         MOVE_REPLICA(&mut next);
-        let condition = survey.find_change_condition(&current, &next, true);
+        let condition = survey.plan_config_change(&current, &next, false);
         assert!(matches!(&condition, ChangeCondition::Refusal(text) if text.contains("replica 4")), "{condition:?}");
-    }
-
-    /// Origin 1 records a failover at 100 s. The parameters are origin 0's times.
-    fn create_failover_survey(states: &str, started_at_s: u64, reached_at_s: u64) -> (ClusterConfig, ClusterSurvey) {
-        let get_time = |seconds| Timestamp(0) + std::time::Duration::from_secs(seconds);
-        let (config, mut survey) = create_survey(states);
-        survey.origins.0[1].as_mut().unwrap().report.failed_over_at = Some(get_time(100));
-        survey.origins.0[1].as_mut().unwrap().report.reached_at = Some(get_time(200));
-        let report = &mut survey.origins.0[0].as_mut().unwrap().report;
-        (report.started_at, report.reached_at) = (get_time(started_at_s), Some(get_time(reached_at_s)));
-        (config, survey)
-    }
-
-    fn find_move_condition(
-        (current, survey): &(ClusterConfig, ClusterSurvey),
-        origin_index: usize,
-        is_live: bool,
-    ) -> ChangeCondition {
-        let mut next = current.clone();
-        next.origins[origin_index].http_address = next.radios[0].address.clone();
-        survey.find_change_condition(current, &next, is_live)
-    }
-
-    #[test]
-    fn origin_that_no_phone_has_reached_since_a_failover_is_no_replacement() {
-        let (dependency, cluster) = (Dependency::PhoneContact(ORIGINS[0]), create_failover_survey("NN NNN", 0, 99));
-        assert_eq!(find_move_condition(&cluster, 1, true), ChangeCondition::Wait(dependency));
-        assert_eq!(find_move_condition(&cluster, 1, false), ChangeCondition::NoOpenRequest);
-        assert_eq!(find_move_condition(&cluster, 0, true), ChangeCondition::None);
-        let (target, survey) = create_failover_survey("NO OOO", 0, 99);
-        assert_eq!(survey.find_restart_dependency(ORIGINS[1], &target), Some(dependency));
-        for (started_at_s, reached_at_s) in [(0, 101), (99, 0)] {
-            let cluster = create_failover_survey("NN NNN", started_at_s, reached_at_s);
-            assert_eq!(find_move_condition(&cluster, 1, true), ChangeCondition::None);
-        }
-    }
-
-    #[test]
-    fn fill_that_reaches_an_origin_cancels_only_the_failover_of_a_fill() {
-        let wait = ChangeCondition::Wait(Dependency::PhoneContact(ORIGINS[0]));
-        let cases = [
-            (true, 99, 99, wait.clone()),
-            (true, 99, 101, ChangeCondition::None),
-            (true, 101, 99, ChangeCondition::None),
-            (false, 99, 101, wait),
-        ];
-        for (is_fill_failover, reached_at_s, fill_reached_at_s, expected) in cases {
-            let (config, mut survey) = create_failover_survey("NN NNN", 0, reached_at_s);
-            survey.origins.0[0].as_mut().unwrap().report.fill_reached_at =
-                Some(Timestamp(fill_reached_at_s * 1_000_000));
-            let report = &mut survey.origins.0[1].as_mut().unwrap().report;
-            report.fill_failed_over_at = report.failed_over_at.take_if(|_| is_fill_failover);
-            assert_eq!(find_move_condition(&(config, survey), 1, true), expected);
-        }
-    }
-
-    #[test]
-    fn cap_can_rise_during_a_match_after_a_failover() {
-        let (current, survey) = create_failover_survey("NN NNN", 0, 99);
-        let mut next = current.clone();
-        next.venue.origin_mbit_s *= 2.0;
-        let condition = survey.find_change_condition(&current, &next, true);
-        assert_eq!(condition, ChangeCondition::None, "an earlier failover blocks a higher cap");
-    }
-
-    /// journal/bugs/move-trusts-untried-origin.md
-    #[test]
-    #[should_panic(expected = "the move relies on origin 0")]
-    fn origin_that_no_phone_has_tried_since_its_start_is_no_replacement() {
-        let condition = find_move_condition(&create_failover_survey("NN NNN", 150, 0), 1, true);
-        assert_ne!(condition, ChangeCondition::None, "the move relies on origin 0");
     }
 }

@@ -266,28 +266,19 @@ pub(crate) mod tests {
     }
 
     #[test]
-    fn only_a_server_with_a_replacement_restarts_unless_admission_is_paused() {
+    fn serving_server_restarts_only_while_admission_is_paused_or_after_a_missed_rollout() {
         let cases = [
-            ("OO OOO", "origin 0"),
-            ("-O OOO", ""),
-            ("nO OOO", ""),
-            ("RO OOO", ""),
-            ("NO OOO", "origin 1"),
-            ("Oo OOO", "origin 1"),
-            ("oO OOO", "origin 0"),
-            ("On OOO", ""),
-            ("O OOO", ""),
-            ("NN OOO", "replica 0"),
-            ("NN -OO", ""),
-            ("NN nOO", ""),
-            ("NN ROO", ""),
-            ("NN NOO", "replica 1"),
-            ("NN OO-", ""),
+            ("OO OOO", ""),
+            ("oO OOO", ""),
+            ("NN OOO", ""),
             ("NN OOo", "replica 2"),
-            ("NN OO", ""),
+            ("O- NNN", "origin 0"),
+            ("NN NNO", "replica 2"),
+            ("OO OOO paused", "origin 0, origin 1"),
             ("O- OO- paused", "origin 0"),
             ("N- OO- paused", "replica 0"),
             ("N- RO- paused", ""),
+            ("NN NOO paused", "replica 1"),
             ("n O paused", "replica 0"),
         ];
         for (states, expected) in cases {
@@ -301,40 +292,48 @@ pub(crate) mod tests {
     }
 
     #[test]
+    fn change_without_a_restart_waits_only_for_the_origins() {
+        let (config, mut survey) = create_survey("NO OOO");
+        assert_eq!(survey.find_next_restart(&config), Some((ORIGINS[1], None)));
+        assert!(!survey.do_origins_run(&config) && create_survey("N- OOO").1.do_origins_run(&config));
+        survey.replicas.0[0].as_mut().unwrap().report.needs_restart = true;
+        assert_eq!(survey.find_next_restart(&config), Some((ORIGINS[1], Some(Dependency::NoOpenRequest))));
+    }
+
+    #[test]
     fn replica_that_only_the_observer_cannot_reach_is_not_called_down() {
         for (states, expected) in [("NN OOO", "replica 2, which is running"), ("NN OO-", "replica 2, which is down")] {
-            let (config, mut survey) = create_survey(states);
+            let (_, mut survey) = create_survey(states);
             survey.replicas.0[2] = Err(SampleError::Unreachable);
-            let dependency = survey.find_restart_dependency(REPLICAS[0], &config).unwrap().to_string();
+            let dependency = survey.find_missing_replacement(REPLICAS[0]).unwrap().to_string();
             assert!(dependency.starts_with(expected), "{dependency}");
         }
     }
 
+    /// Origin 1 records a failover at 100 s.
     #[test]
-    fn origin_with_a_lower_cap_than_a_planner_restarts_without_a_replacement() {
-        for (states, cap_factor, expected) in [("O- NOO", 0.5, true), ("O- OOO", 0.5, false), ("O- NNN", 1.0, false)] {
-            let (target, survey) = create_survey(states);
-            let mut running = target.clone();
-            running.venue.origin_mbit_s *= cap_factor;
-            assert_eq!(survey.is_overdue(ORIGINS[0], &running, &target), expected, "{states}");
+    fn origin_is_unreached_until_the_kind_of_transfer_that_has_failed_over_reaches_it() {
+        let get_time = |seconds| Timestamp(0) + Duration::from_secs(seconds);
+        // Whether a fill has failed over, and when origin 0 started, had a fetch and had a fill.
+        let cases = [
+            (false, [0, 99, 99], true),
+            (false, [0, 101, 99], false),
+            (false, [99, 0, 0], false),
+            (false, [0, 99, 101], true),
+            (true, [0, 99, 99], true),
+            (true, [0, 99, 101], false),
+            (true, [0, 101, 99], false),
+        ];
+        for (is_fill_failover, times_s, expected) in cases {
+            let (_, mut survey) = create_survey("NN NNN");
+            let [started_at, reached_at, fill_reached_at] = times_s.map(get_time);
+            let report = &mut survey.origins.0[0].as_mut().unwrap().report;
+            (report.started_at, report.reached_at, report.fill_reached_at) =
+                (started_at, Some(reached_at), Some(fill_reached_at));
+            let report = &mut survey.origins.0[1].as_mut().unwrap().report;
+            report.failed_over_at = Some(get_time(100));
+            report.fill_failed_over_at = report.failed_over_at.take_if(|_| is_fill_failover);
+            assert_eq!(survey.is_unreached_origin(ORIGINS[0]), expected, "{is_fill_failover} {times_s:?}");
         }
-    }
-
-    #[test]
-    fn origin_with_deferred_settings_restarts_without_a_replacement() {
-        let (running, survey) = create_survey("O- OOO");
-        for (settings_revision, expected) in [(Some(0), true), (Some(1), false), (None, false)] {
-            let target = ClusterConfig { revision: 100, settings_revision, ..running.clone() };
-            assert_eq!(survey.is_overdue(ORIGINS[0], &running, &target), expected, "{settings_revision:?}");
-        }
-    }
-
-    #[test]
-    fn replicas_restart_in_turn_for_an_added_origin_and_a_moved_radio() {
-        let (target, survey) = create_survey("NN NOO");
-        let mut running = target.clone();
-        running.origins.pop();
-        running.radios[0].address.host = "previous".into();
-        assert!(!survey.is_overdue(REPLICAS[1], &running, &target));
     }
 }

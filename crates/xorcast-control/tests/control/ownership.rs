@@ -1,5 +1,6 @@
 //! Which replica plans a cell under faults. The succession order of cell 0 is 0, 1, 2.
 
+use xorcast_control::{Command, Phase};
 use xorcast_proto::*;
 
 use crate::cluster::{Cluster, PHONES_PER_CELL};
@@ -621,6 +622,25 @@ fn former_planner_answers_a_demand_with_use_origin_after_the_announcement_of_its
     assert_eq!(cluster.list_planners(0), [0]);
 }
 
+fn start_match(mut cluster: Cluster) -> Cluster {
+    cluster.state.apply(&Command::SetPhase(Phase::Live));
+    assert_eq!(cluster.state.get_phase(), Phase::Live);
+    cluster
+}
+
+#[test]
+fn cell_moves_back_during_a_match_only_from_an_overloaded_replica() {
+    let mut cluster = start_match(Cluster::start());
+    cluster.nodes[0] = cluster.create_node(0);
+    cluster.advance_ms(1000);
+    cluster.connect_all_phones(0);
+    cluster.advance_ms(70_000);
+    assert_eq!(cluster.list_planners(0), [1]);
+    cluster.nodes[1].replica.record_overload(cluster.now);
+    cluster.advance_ms(1000);
+    assert_eq!(cluster.list_planners(0), [0]);
+}
+
 /// Returns a cluster in which phone 0 does not reach replica 0, and its reports have moved cell 0 to replica 1.
 fn take_over_for_one_phone() -> Cluster {
     let mut cluster = Cluster::start();
@@ -692,15 +712,14 @@ fn reporter_reverts_a_late_move_back_with_one_request() {
     }
 }
 
-/// Open bug: journal/bugs/move-back-strands-phones.md.
+/// See journal/bugs/move-back-strands-phones.md.
 #[test]
-#[should_panic(expected = "known bug: another phone counts in place of the reporter")]
 fn reporter_keeps_a_planner_when_another_phone_does_not_reach_the_standby() {
-    let mut cluster = take_over_for_one_phone();
+    let mut cluster = start_match(take_over_for_one_phone());
     let session = cluster.nodes[1].sessions.remove(&1).unwrap();
     cluster.close_session(session, 1);
     cluster.advance_ms(10_000);
-    assert_ne!(request_and_report(&mut cluster), [0], "known bug: another phone counts in place of the reporter");
+    assert_ne!(request_and_report(&mut cluster), [0]);
 }
 
 /// Restarts replica 0, to which phone 0 does not connect. Returns the planners of cell 0 after that phone's request.
@@ -719,10 +738,9 @@ fn request_of_one_phone_reverts_a_move_back_to_a_restarted_replica() {
     assert_eq!(request_after_restart(Cluster::start()), [1]);
 }
 
-/// Open bug: journal/bugs/move-back-strands-phones.md.
+/// See journal/bugs/move-back-strands-phones.md.
 #[test]
-#[should_panic(expected = "known bug: a restarted replica takes the cell from its reporter")]
 fn reporter_keeps_a_planner_when_the_preferred_replica_restarts_after_the_takeover() {
-    let planners = request_after_restart(take_over_for_one_phone());
-    assert_eq!(planners, [1], "known bug: a restarted replica takes the cell from its reporter");
+    let planners = request_after_restart(start_match(take_over_for_one_phone()));
+    assert_eq!(planners, [1]);
 }

@@ -137,8 +137,9 @@ async fn phone_counts_once_across_key_rotations() {
         xorcast phase live
         request_clips first
         for clip in second third; do
+            xorcast phase closed
             [[ $clip == second ]] || xorcast keys retire
-            xorcast keys rotate
+            xorcast keys rotate; xorcast phase live
             kill $(jobs -pr); wait
             start_servers
             request_clips $clip

@@ -97,47 +97,6 @@ async fn unchanged_write_during_a_match_discards_the_deferred_settings() {
     .await;
 }
 
-#[tokio::test]
-async fn repetition_of_a_lost_retirement_keeps_the_deferred_settings() {
-    run_restore_script(
-        r#"
-        publish_clip goal; xorcast backup venue.backup; xorcast keys rotate
-        for server in ${servers[@]}; do stop_process ${pids[$server]}; install_files $server; start_server $server; wait_for_servers; done
-        xorcast keys retire; xorcast config set origin_mbit_s=3
-        for index in 0 1; do stop_process ${pids[origin-$index]}; done
-        restore_cluster 0 venue.backup; confirm_restore live
-        for index in 0 1; do start_server origin-$index; wait_for_status "Origin $index remembers changes.*origin_mbit_s.* to 3"; done
-        wait_for_status 'keys retire'; xorcast config pull; xorcast keys retire | grep 'no longer accepted'
-        xorcast keys retire | grep 'No rotation is in progress'
-        cp cluster.toml retired.toml; xorcast config pull; cmp cluster.toml retired.toml
-        xorcast status > status.txt || true; grep 'remembers changes.*origin_mbit_s.* to 3' status.txt
-        xorcast phase closed; wait_until "xorcast config pull && grep -x 'origin_mbit_s = 3.0' cluster.toml"
-        "#,
-    )
-    .await;
-}
-
-/// journal/bugs/repeated-rotation-drops-lost-settings.md
-#[tokio::test]
-async fn repetition_of_an_abandoned_rotation_keeps_the_deferred_settings() {
-    run_restore_script(
-        r#"
-        publish_clip goal; xorcast backup venue.backup; xorcast config set origin_mbit_s=3
-        for index in 0 1; do stop_process ${pids[origin-$index]}; done
-        restore_cluster 0 venue.backup; confirm_restore live
-        for index in 0 1; do start_server origin-$index; wait_for_status "Origin $index remembers changes.*origin_mbit_s.* to 3"; done
-        # The command fails before its request, because it cannot write the copy of an outdated file.
-        cp hosts/app/cluster.toml .; mkdir cluster.toml.revision-0
-        wait_until "call_api ${replica_urls[0]}/v1/config | grep 'has the settings of revision 0'"
-        expect_error revision-0 xorcast keys rotate; find pending-keys -exec touch -t 202001010000 {} +
-        xorcast config pull; xorcast keys rotate
-        grep 'has the settings of revision 0' cluster.toml
-        xorcast phase closed; wait_until "xorcast config pull && grep -x 'origin_mbit_s = 3.0' cluster.toml"
-        "#,
-    )
-    .await;
-}
-
 /// The origin's lost cap is too low for the clip, and no other origin replaces it during a restart.
 #[cfg(target_os = "linux")]
 #[tokio::test]

@@ -113,7 +113,9 @@ async fn servers_and_phones_follow_changes_and_remember_them() {
         xorcast phase live
         expect_error 'set the phase to closed' xorcast config set deadline_s=30
         expect_error 'cannot lower `venue.bus_mbit_s` or change `venue.scheme` in the phase live' \
-            xorcast config set scheme=origin bus_mbit_s=0.5 bus_loss=0
+            xorcast config set scheme=origin bus_mbit_s=0.5
+        expect_error 'cannot change `venue.cell_count`' xorcast config add-cell
+        xorcast phase placement
 
         xorcast config add-cell | grep -x 'The configuration is at revision 1.'
         wait_until '[[ $(xorcast status | grep -Ec "^(replica|origin) . +[0-9.]+ +1$") == 5 ]]'
@@ -195,13 +197,13 @@ async fn keys_rotate_without_a_refusal_or_a_second_download() {
         wait_until "grep -q 'stored_bytes.:[1-9].*is_complete.:true' phone.events"
         cp phone/pieces first/pieces
         stat -c %y phone/pieces > first/time
-        xorcast phase live
         watch_clip goal --retry 20
         xorcast backup first.backup
         check_service() { watch_clip goal; phone=uncached watch_clip goal; }
 
         xorcast keys retire | grep 'no key was retired'
         xorcast keys rotate
+        xorcast phase live
         check_service
         expect_error 'a rotation is in progress' xorcast keys rotate
         for index in 0 1 2; do
@@ -215,7 +217,8 @@ async fn keys_rotate_without_a_refusal_or_a_second_download() {
             stop_process ${origin_pids[index]}
             start_origin $index; wait_until "call_api ${origin_urls[index]}/readyz"; check_service
         done
-        xorcast keys retire
+        expect_error 'in the phase live' xorcast keys retire
+        xorcast phase closed; xorcast keys retire; xorcast phase live
         check_service
         stat -c %y phone/pieces | cmp - first/time
         cmp phone/pieces first/pieces

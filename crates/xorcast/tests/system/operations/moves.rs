@@ -50,7 +50,6 @@ async fn replica_through_which_the_others_have_their_majority_does_not_move() {
         sed -i "s/$address/${address/127.0.0.1/127.0.0.9}/" hosts/coordinator-2/cluster.toml
         start_server coordinator-2
         wait_for_replica 2
-        xorcast phase live
         expect_error 'still waiting for' xorcast config move replica 0 127.0.0.2 --timeout 3s
         wait_for_status 'Problem: Replicas 1 and 2 exchange no heartbeats'
 
@@ -140,37 +139,6 @@ async fn radio_follows_revocations_and_restarts_after_every_replica_has_moved() 
     .await;
 }
 
-/// A preloaded library fails one process's connections to `$BLOCKED_PORT`, whatever its configuration says.
-#[tokio::test]
-async fn change_outside_a_match_takes_effect_although_an_origin_cannot_reach_the_other() {
-    run_cluster_script(
-        r#"
-        cat > block.c << 'END'
-#include <errno.h>
-#include <netinet/in.h>
-#include <stdlib.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-int connect(int socket, const struct sockaddr *address, socklen_t length) {
-    if (address->sa_family != AF_INET || ntohs(((struct sockaddr_in *)address)->sin_port) != atoi(getenv("BLOCKED_PORT")))
-        return syscall(SYS_connect, socket, address, length);
-    errno = EHOSTUNREACH;
-    return -1;
-}
-END
-        cc -shared -fPIC -o block.so block.c
-        start_hosts
-        stop_process ${pids[origin-0]}
-        LD_PRELOAD=$PWD/block.so BLOCKED_PORT=${origin_urls[1]##*:} start_server origin-0
-        wait_until "call_api ${origin_urls[0]}/readyz"; wait_for_servers
-        xorcast phase closed
-        xorcast config set origin_mbit_s=1000000 --timeout 60s
-        grep 'waiting for origin 1, which is running' origin-0.log
-        "#,
-    )
-    .await;
-}
-
 #[tokio::test]
 async fn origin_that_reaches_no_replica_takes_a_change_from_the_other_origin() {
     run_cluster_script(
@@ -238,21 +206,6 @@ const START_WITH_UNREACHED_ORIGIN: &str = r#"
 "#;
 
 #[tokio::test]
-async fn origin_does_not_move_until_phones_reach_its_untried_replacement() {
-    let script = r#"
-        watch_clip goal --retry 20
-        expect_error 'a phone to reach origin 1' xorcast config move origin 0 127.0.0.2 --timeout 4s
-        watch_clip goal
-
-        stop_process $phone_pid; rm -r phone; start_phone --quota-bytes 0 --no-radio
-        watch_clip goal --retry 20
-        xorcast config move origin 0 127.0.0.2
-        wait ${pids[origin-0]}
-    "#;
-    run_cluster_script(&["unreached=1", START_WITH_UNREACHED_ORIGIN, script].concat()).await;
-}
-
-#[tokio::test]
 async fn cap_rises_during_a_match_although_phones_reach_only_one_origin() {
     let script = r#"
         # A failover soon after an origin's start does not count against it.
@@ -267,34 +220,9 @@ async fn cap_rises_during_a_match_although_phones_reach_only_one_origin() {
     run_cluster_script(&["unreached=0", START_WITH_UNREACHED_ORIGIN, script].concat()).await;
 }
 
-#[tokio::test]
-async fn move_of_an_origin_asks_the_phones_of_every_replica() {
-    let script = r#"
-        stop_process $phone_pid; rm -r phone
-        sed -i '0,/^phone_address = "127.0.0.1/s//phone_address = "127.0.0.9/' hosts/app/cluster.toml
-        start_phone --config hosts/app/cluster.toml --quota-bytes 0 --no-radio; watch_clip goal --retry 20
-        expect_error 'a phone to reach origin 1' xorcast config move origin 0 127.0.0.2 --timeout 4s
-    "#;
-    run_cluster_script(&["unreached=1", START_WITH_UNREACHED_ORIGIN, script].concat()).await;
-}
-
-#[tokio::test]
-async fn idle_phone_does_not_erase_the_failover_of_another() {
-    let script = r#"
-        # A failover soon after an origin's start does not count against it.
-        sleep 6
-        wait_until "call_api ${origin_urls[0]}/metrics | grep '^xorcast_origin_holds_lease 1'"
-        watch_clip goal --retry 20
-        wait_for_status 'failed over from origin 0'
-        stop_process $phone_pid; rm -r phone; start_phone --quota-bytes 0 --no-radio
-        expect_error 'a phone to reach origin 0' xorcast config move origin 1 127.0.0.2 --timeout 4s
-    "#;
-    run_cluster_script(&["unreached=0", START_WITH_UNREACHED_ORIGIN, script].concat()).await;
-}
-
 /// journal/bugs/fill-hides-origin-failover.md
 #[tokio::test]
-async fn origin_to_which_only_a_fill_has_failed_over_does_not_move() {
+async fn status_names_the_origin_from_which_only_a_fill_has_failed_over() {
     run_cluster_script(
         r#"
         start_hosts
@@ -311,8 +239,6 @@ async fn origin_to_which_only_a_fill_has_failed_over_does_not_move() {
         wait_until "call_api ${origin_urls[0]}/metrics | grep '^xorcast_origin_holds_lease 1'"
         start_phone --config hosts/app/cluster.toml --no-radio
         wait_for_status 'failed over from origin 0'
-        stop_process $phone_pid
-        expect_error 'a phone to reach origin 0' xorcast config move origin 1 127.0.0.2 --timeout 2s
         "#,
     )
     .await;
@@ -339,64 +265,19 @@ const START_WITH_PARTITIONED_PHONE: &str = r#"
     partitioned_pid=$phone_pid
 "#;
 
-/// journal/bugs/move-counts-dead-connections.md. A stopped process with the same ID holds the dead connections.
+/// journal/bugs/move-ignores-paused-phones.md, journal/bugs/move-trusts-untried-origin.md
 #[tokio::test]
-async fn replica_with_only_dead_connections_is_no_replacement_for_a_move() {
-    let script = r#"
-        write_config_without 1 dead.toml
-        start_named_phone dead 1 --config dead.toml
-        wait_for_connections 1 1 1
-        kill -STOP $phone_pid
-        expect_error 'a phone to reach replica 0' xorcast config move replica 1 127.0.0.2 --timeout 4s
-        kill -CONT $phone_pid; stop_process $phone_pid
-        xorcast phase closed
-        xorcast config move replica 1 127.0.0.2
-        wait ${pids[coordinator-1]}
-    "#;
-    run_cluster_script(&[START_WITH_PARTITIONED_PHONE, script].concat()).await;
-}
-
-/// journal/bugs/move-ignores-half-of-a-cell.md
-#[tokio::test]
-async fn only_replica_of_half_a_cell_does_not_move() {
-    let script = r#"
-        start_named_phone connected 2
-        wait_for_connections 1 2 1
-        expect_error 'a phone to reach replica 0' xorcast config move replica 1 127.0.0.2 --timeout 4s
-        xorcast config move replica 2 127.0.0.2
-        wait ${pids[coordinator-2]}
-    "#;
-    run_cluster_script(&[START_WITH_PARTITIONED_PHONE, script].concat()).await;
-}
-
-/// journal/bugs/suspended-phones-block-move.md
-#[tokio::test]
-async fn replica_with_every_running_phone_is_a_replacement_for_a_move() {
-    let script = r#"
-        start_named_phone running 2; start_named_phone suspended 3
-        wait_for_connections 2 3 2
-        kill -STOP $partitioned_pid $phone_pid
-        for index in 0 2; do
-            stop_process ${pids[coordinator-$index]}; start_server coordinator-$index; wait_for_replica $index
-        done
-        wait_for_connections 1 3 1
-        xorcast config move replica 1 127.0.0.2 --timeout 30s
-        wait ${pids[coordinator-1]}
-        kill -CONT $partitioned_pid $phone_pid; stop_process $partitioned_pid; stop_process $phone_pid
-    "#;
-    run_cluster_script(&[START_WITH_PARTITIONED_PHONE, script].concat()).await;
-}
-
-/// journal/bugs/move-ignores-paused-phones.md
-#[tokio::test]
-async fn only_replica_of_a_suspended_cell_does_not_move() {
+async fn running_server_does_not_move_during_a_match() {
     let script = r#"
         wait_for_connections 0 1 0
-        # The download shows that replica 1 has the phone's status, which names its cell.
-        publish_clip goal; watch_clip goal --retry 20
+        start_named_phone connected 2
         kill -STOP $partitioned_pid
-        expect_error 'a phone to reach replica 0' xorcast config move replica 1 127.0.0.2 --timeout 4s
-        kill -KILL $partitioned_pid; wait $partitioned_pid || true
+        for server in 'replica 1' 'origin 0'; do
+            expect_error "cannot move $server, which is running, in the phase live" xorcast config move $server 127.0.0.2
+        done
+        kill -CONT $partitioned_pid
+        publish_clip goal; phone=partitioned watch_clip goal --retry 20
+        xorcast phase closed
         xorcast config move replica 1 127.0.0.2
         wait ${pids[coordinator-1]}
     "#;
@@ -421,11 +302,12 @@ async fn phone_without_the_standby_origin_does_not_block_the_move_of_a_stopped_r
 }
 
 #[tokio::test]
-async fn phone_without_the_standby_origin_does_not_block_a_higher_cap() {
+async fn rates_rise_without_a_restart_while_a_request_is_open() {
     let script = r#"
-        # The timeout can end the wait for the restarts.
-        xorcast config set origin_mbit_s=20000 --timeout 5s || true
-        grep -x 'revision = 1' cluster.toml
+        xorcast config set origin_mbit_s=20000 bus_mbit_s=3200 --timeout 10s
+        call_api ${origin_urls[0]}/metrics | grep -x 'xorcast_origin_cap_bytes_per_second 2500000000'
+        [[ $(cat origin-?.log radio-0.log | grep -c 'is listening') == 3 ]]
+        [[ $(cat coordinator-?.log | grep -c 'has caught up and is ready') == 3 ]]
     "#;
     run_cluster_script(&["unreached=1", START_WITH_UNREACHED_ORIGIN, OPEN_STALLED_REQUEST, script].concat()).await;
 }
@@ -457,9 +339,6 @@ async fn only_replica_of_a_phone_moves_outside_a_match_only_without_open_request
         wait_until "call_api ${replica_urls[0]}/metrics | grep '^xorcast_open_requests 1'"
         xorcast phase closed
         expect_error 'waiting for the open requests' xorcast config move replica 1 127.0.0.2 --timeout 4s
-        xorcast config move replica 2 127.0.0.2
-        call_api ${replica_urls[0]}/metrics | grep '^xorcast_open_requests 1'
-        wait ${pids[coordinator-2]}
     "#;
     let set_deadline = "sed -i 's/^deadline_s = .*/deadline_s = 90/' cluster.toml";
     run_cluster_script(&[set_deadline, START_WITH_PARTITIONED_PHONE, script].concat()).await;

@@ -24,12 +24,12 @@ async fn suspended_request_completes_with_new_credentials_unless_those_are_revok
         done
         mv goal.bin accepted.bin; publish_clip goal
 
-        xorcast keys rotate
+        xorcast phase closed; xorcast keys rotate
         for index in 0 1 2; do stop_process ${replica_pids[index]}; start_replica $index; wait_for_replica $index; done
         for index in 0 1; do
             stop_process ${origin_pids[index]}; start_origin $index; wait_until "call_api ${origin_urls[index]}/readyz"
         done
-        xorcast keys retire
+        xorcast keys retire; xorcast phase live
         for index in 1 2; do xorcast token issue phone --phone-id $index > phone-$index.token; done
         xorcast token revoke --file phone-2.token
         update_credentials() {
@@ -60,7 +60,6 @@ async fn phones_with_fast_clocks_keep_their_renewed_tokens() {
     let script = r#"
         start_hosts
         publish_clip goal
-        xorcast phase live
         xorcast token issue phone --phone-id 1 --lifetime 365d > phone.token
         xorcast token issue phone --phone-id 2 --lifetime 365d > restarted.token
         start_fast_phone() { run_with_offset $phone $((31 * 86400)) start_phone --config hosts/app/cluster.toml --no-radio --quota-bytes 0; }
@@ -70,7 +69,7 @@ async fn phones_with_fast_clocks_keep_their_renewed_tokens() {
         timeout 30 bash -c 'until [[ -e phone/renewed-token && -e restarted/renewed-token ]]; do sleep 0.2; done'
         stop_process $phone_pid
         for url in ${origin_urls[@]}; do wait_until "call_api $url/readyz"; done
-        xorcast keys retire
+        xorcast keys retire; xorcast phase live
         phone=restarted start_fast_phone
         for phone in phone restarted; do watch_clip goal --retry 20; done
     "#;

@@ -12,27 +12,27 @@ async fn no_command_stops_a_server_that_another_cannot_replace() {
         xorcast token issue phone --phone-id 1 > phone.token
         start_phone --config hosts/app/cluster.toml --quota-bytes 0
         stop_process ${pids[coordinator-2]}; stop_process ${pids[origin-1]}
-        for phase in placement live; do
-            xorcast phase $phase
-            expect_error 'cannot move replica 0 while replica 2 is down' xorcast config move replica 0 127.0.0.2
-            expect_error 'cannot move origin 0 while origin 1 is down' xorcast config move origin 0 127.0.0.2
-        done
-        expect_error 'while origin 1 is down' xorcast config set bus_mbit_s=5000
-        expect_error 'while origin 1 is down' xorcast keys rotate
+        expect_error 'cannot move replica 0 while replica 2 is down' xorcast config move replica 0 127.0.0.2
+        expect_error 'cannot move origin 0 while origin 1 is down' xorcast config move origin 0 127.0.0.2
+        xorcast phase live
+        expect_error 'in the phase live' xorcast config move replica 0 127.0.0.2
+        expect_error 'in the phase live' xorcast config move origin 0 127.0.0.2
+        expect_error 'in the phase live' xorcast keys rotate
         cmp secrets/origin.toml hosts/origin-0/secrets/origin.toml
         grep -Po '^token = "\K[^"]+' secrets/origin.toml > origin.token
         expect_error 'while origin 0 uses it' xorcast token revoke --file origin.token
         watch_clip goal --retry 20
 
-        # Servers that are down can move. The last origin restarts with their addresses only when it has a replacement.
+        # Servers that are down can move. The last origin follows their addresses without a restart.
         xorcast config move origin 1 127.0.0.2
         xorcast config move replica 2 127.0.0.2
-        wait_for_status 'Problem: Configuration 2 is not in effect: origin 0 is waiting for origin 1, which is down'
-        [[ $(grep -c 'the origin is listening' origin-0.log) == 1 ]]
         for server in coordinator-2 origin-1; do rm -r hosts/$server; install_files $server; start_server $server; done
         wait_until '[[ $(xorcast status | grep -Ec "^(replica|origin) . +[0-9.]+ +2$") == 5 ]]'
+        # Origin 0 gets the lease only with the vote of the moved replica.
         publish_clip save
+        stop_process ${pids[origin-1]}; stop_process ${pids[coordinator-1]}
         watch_clip save --retry 20
+        [[ $(grep -c 'the origin is listening' origin-0.log) == 1 ]]
         "#,
     )
     .await;
@@ -71,13 +71,12 @@ async fn changes_wait_for_open_requests_and_for_a_ready_origin() {
         xorcast status | grep 'Phase: *placement'
 
         # Origin 1 cannot store one clip, because a directory has the name of its file.
-        xorcast phase live
         stop_process ${pids[origin-1]}
         path=$(find hosts/origin-1/origin-1/clips -type f -regex '.*/[0-9a-f]+' | head -1)
         rm $path; mkdir -p $path/entry
         start_server origin-1
         wait_for_status 'Problem: Origin 1 lacks'
-        expect_error 'still waiting for origin 1 to become ready' xorcast config set origin_mbit_s=9 --timeout 1s
+        expect_error 'still waiting for origin 1 to become ready' xorcast config move origin 0 127.0.0.2 --timeout 1s
         "#,
     )
     .await;
@@ -130,31 +129,6 @@ async fn change_that_waits_for_open_requests_refuses_new_ones() {
         wait_until 'grep "waiting for the open requests" progress.txt'
         phone=second expect_error 503 watch_clip goal
         kill -CONT $phone_pid; wait $request_pid; wait $command_pid
-        phone=second watch_clip goal --retry 20
-        "#,
-    )
-    .await;
-}
-
-/// The last running origin has no replacement, so even a higher cap needs an idle cluster.
-#[tokio::test]
-async fn rollout_without_a_replacement_refuses_new_requests() {
-    run_cluster_script(
-        r#"
-        sed -i 's/^origin_mbit_s = .*/origin_mbit_s = 0.4/; s/^tolerated_moving_share = .*/tolerated_moving_share = 0.0/' cluster.toml
-        start_hosts
-        publish_clip goal
-        xorcast token issue phone --phone-id 1 > phone.token
-        head -c 200000 /dev/urandom > save.bin; xorcast clip publish save.bin
-        xorcast token issue phone --phone-id 2 > second.token
-        phone=second start_phone --config hosts/app/cluster.toml --quota-bytes 0 --no-radio
-        start_phone --config hosts/app/cluster.toml --quota-bytes 0 --no-radio
-        stop_process ${pids[origin-1]}; wait_for_status 'Origins: +1 of 2'
-        watch_clip save --retry 20 & request_pid=$!
-        wait_for_status 'Open requests: +1'; kill -STOP $phone_pid
-        expect_error 'waiting for origin 1' xorcast config set origin_mbit_s=0.5 --timeout 12s
-        phone=second expect_error 503 watch_clip goal
-        kill -CONT $phone_pid; wait $request_pid
         phone=second watch_clip goal --retry 20
         "#,
     )

@@ -208,9 +208,9 @@ const UNREACHABLE_RADIO_SCRIPT: &str = r#"
         expect_error 'radio 0 runs with keys' xorcast keys retire
 
         stop_process ${pids[radio-0]}; cp -r secrets hosts/radio-0; start_server radio-0
-        # A report from another host does not count.
+        # A report without a valid signature does not count.
         while sleep 0.2; do
-            call_api --interface 127.0.0.3 "${replica_urls[@]/%//v1/revocations?radio_index=0&certificate=}" || true
+            call_api --interface 127.0.0.3 "${replica_urls[@]/%//v1/revocations?radio_index=0&certificate=&signature=}" || true
         done > /dev/null 2>&1 &
         xorcast keys retire | grep 'no longer accepted'
 "#;
@@ -224,7 +224,6 @@ async fn keys_are_not_retired_while_an_unreachable_radio_has_the_previous_ones()
 /// journal/bugs/retirement-misses-unreachable-radio.md
 #[cfg(target_os = "linux")]
 #[tokio::test]
-#[should_panic(expected = "The previous keys, and the tokens that they signed, are no longer accepted")]
 async fn keys_are_not_retired_while_an_unreachable_radio_reports_from_another_address() {
     let script = format!("sed -i '/^address/s/127.0.0.1/127.0.0.4/' cluster.toml{UNREACHABLE_RADIO_SCRIPT}");
     run_cluster_script(&script).await;

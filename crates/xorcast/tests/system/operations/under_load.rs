@@ -53,11 +53,12 @@ async fn run_load_script(script: &str) {
 async fn configuration_changes_make_no_request_late() {
     run_load_script(
         r#"
-        xorcast config set origin_mbit_s=0.6 bus_mbit_s=0.13 cell_count=4
+        xorcast config set origin_mbit_s=0.6 bus_mbit_s=0.13
         for server in coordinator-0 origin-0; do
             wait_for_load
+            expect_error 'in the phase live' xorcast config move ${server/-/ } 127.0.0.2
+            stop_process ${pids[$server]}
             xorcast config move ${server/-/ } 127.0.0.2
-            wait ${pids[$server]}
             rm -r hosts/$server; install_files $server; start_server $server
             wait_for_servers
         done
@@ -72,18 +73,18 @@ async fn configuration_changes_make_no_request_late() {
     .await;
 }
 
-/// `keys retire` follows the restart of the last replica at once.
 #[tokio::test]
 async fn key_rotation_makes_no_request_late() {
     run_load_script(
         r#"
-        xorcast keys rotate
+        expect_error 'in the phase live' xorcast keys rotate
+        xorcast phase placement; xorcast keys rotate; xorcast phase live
         for server in radio-0 origin-{0,1} coordinator-{2,1,0}; do
             wait_for_load
             install_files $server; stop_process ${pids[$server]}; start_server $server
             wait_for_servers
         done
-        xorcast keys retire
+        xorcast phase placement; xorcast keys retire; xorcast phase live
         wait_for_load
         check_outcomes 20
         "#,
