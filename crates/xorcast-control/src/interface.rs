@@ -11,7 +11,7 @@ use xorcast_proto::{
 use crate::replica::{CommitStatus, LostConnectionBatch};
 use crate::{AllocationJob, Command, Response};
 
-/// One replica's constants.
+/// One replica's settings. While it runs, only the rates can rise, and the forecast of requests can change.
 #[derive(Clone, Debug)]
 pub struct ControlConfig {
     pub parameters: VenueParameters,

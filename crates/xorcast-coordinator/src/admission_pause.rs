@@ -1,27 +1,25 @@
-//! The leader's part in a rollout: it pauses admission for a server that no other replaces, and resumes it at the end.
+//! The leader's part in a rollout: it pauses admission for the restarts, and resumes it at the end.
 //!
 //! A pause begins only while no request is open, so it interrupts none. Outside a match, new requests are refused
 //! until then.
 
 use std::convert::Infallible;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use xorcast_api::Phase;
 use xorcast_control::Command;
-use xorcast_net::{ClusterSampler, ConfigError, Dependency, ROLLOUT_POLL_INTERVAL, get_timestamp};
+use xorcast_net::{ClusterSampler, ConfigError, ROLLOUT_POLL_INTERVAL, get_timestamp};
 
 use crate::context::Context;
 
-/// Outside a match, a rollout waits this long for a server that is down or not ready. It exceeds a server's restart.
-const STALL_TIMEOUT: Duration = Duration::from_secs(3);
-/// The same for a server that could restart by the leader's survey, but whose own survey can lack a link.
-const UNEXPLAINED_STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// Each refusal of new requests lasts this long, which covers the commit of the next.
+const REFUSAL_DURATION: Duration = Duration::from_secs(3);
 
 pub async fn control_admission(context: &Context) -> Result<Infallible, ConfigError> {
     let mut configs = context.latest_config.subscribe();
     loop {
         let target = configs.borrow_and_update().clone();
-        let (sampler, mut progress_time) = (ClusterSampler::new(&target)?, Instant::now());
+        let sampler = ClusterSampler::new(&target)?;
         while !configs.has_changed().unwrap_or(true) {
             tokio::time::sleep(ROLLOUT_POLL_INTERVAL).await;
             let (stored_config, is_paused, phase) = {
@@ -29,36 +27,23 @@ pub async fn control_admission(context: &Context) -> Result<Infallible, ConfigEr
                 (state.get_config().clone(), state.is_paused_for_rollout(), state.get_phase())
             };
             let is_leader = context.raft.get_status().leader == Some(context.peers.own_index);
-            let has_work = is_paused || context.get_survey().find_outdated_server(&target).is_some();
-            if !is_leader || !has_work || stored_config.revision != target.revision {
-                progress_time = Instant::now();
+            if !is_leader || stored_config.revision != target.revision {
                 continue;
-            }
-            let survey = sampler.fetch_survey().await;
-            let needs_pause = match survey.find_next_restart(&target) {
+            } else if is_paused {
+                let survey = sampler.fetch_survey().await;
                 // A replica that has moved still commits for a moment, but is not part of the new majority.
-                None if is_paused && survey.replicas.list_samples().count() > target.coordinators.len() / 2 => {
+                let has_majority = survey.replicas.list_samples().count() > target.coordinators.len() / 2;
+                if has_majority && survey.find_outdated_server(&target).is_none() {
                     context.proposer.submit_command(&Command::ResumeAdmission { revision: target.revision }, drop);
-                    false
                 }
-                Some((_, Some(Dependency::NoOpenRequest | Dependency::PhoneContact(_)))) => true,
-                Some((_, Some(dependency))) if dependency.is_stall() => {
-                    phase != Phase::Live && progress_time.elapsed() >= STALL_TIMEOUT
-                }
-                Some((_, None)) => phase != Phase::Live && progress_time.elapsed() >= UNEXPLAINED_STALL_TIMEOUT,
-                _ => {
-                    progress_time = Instant::now();
-                    false
-                }
-            };
-            if !needs_pause || is_paused {
+            } else if !context.needs_restart(&target) {
                 continue;
             } else if context.venue.read_state().count_open_requests() == 0 {
-                // The repeated commit makes the pause depend on the revision.
+                // A restore can commit a revision without a pause. The repeated commit makes the pause depend on it.
                 let command = Box::new(Command::SetConfig { config: stored_config, needs_allocation: false });
                 context.proposer.submit_command(&Command::WhileIdle { command, pauses_admission: true }, drop);
             } else if phase == Phase::Placement {
-                context.proposer.submit_command(&build_refusal_command(context, STALL_TIMEOUT), drop);
+                context.proposer.submit_command(&build_refusal_command(context, REFUSAL_DURATION), drop);
             }
         }
     }

@@ -36,7 +36,8 @@ pub async fn drive_cell(
     inputs: MailboxReceiver<CellInput>,
 ) -> io::Result<Infallible> {
     context.wait_until_ready().await;
-    let controller = CellController::new(context.control_config.clone(), cell, get_timestamp());
+    let mut configs = context.control_config.subscribe();
+    let controller = CellController::new(configs.borrow_and_update().clone(), cell, get_timestamp());
     let inputs = CellInputs::new(inputs);
     let mut driver = CellDriver { context: &context, controller, inputs, outputs: Vec::new(), uses_datagrams: false };
     let mut statistics_due_at = Some(get_timestamp());
@@ -46,6 +47,9 @@ pub async fn drive_cell(
             biased;
             () = driver.inputs.wait_for_input() => {}
             () = sleep_until(timeout.into_iter().chain(statistics_due_at).min()) => {}
+        }
+        if configs.has_changed().unwrap_or(false) {
+            driver.controller.set_config(configs.borrow_and_update().clone());
         }
         let started_at = get_timestamp();
         driver.handle_inputs(CellInputs::pop_input);

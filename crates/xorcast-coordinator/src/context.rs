@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Instant;
 
 use parking_lot::Mutex;
@@ -14,7 +14,7 @@ use xorcast_net::{
     TokenError,
 };
 use xorcast_origin_core::LeaseVoter;
-use xorcast_proto::{CellId, ReplicaIndex, Timestamp};
+use xorcast_proto::{CellId, ReplicaIndex, Timestamp, VenueParameters};
 
 use crate::input_lag::InputLag;
 use crate::mailbox::Mailbox;
@@ -78,7 +78,9 @@ pub struct Context {
     pub origin_tokens: OriginTokens,
     pub clock_state: watch::Sender<ClockState>,
     pub secrets: CoordinatorSecrets,
-    pub control_config: Arc<ControlConfig>,
+    pub control_config: watch::Sender<Arc<ControlConfig>>,
+    /// The revision of the configuration that is in effect.
+    pub config_revision: AtomicU64,
     pub peers: Peers,
     pub venue: Arc<SharedVenue>,
     pub raft: RaftNode<SharedVenue>,
@@ -144,15 +146,13 @@ impl Context {
         ClusterSurvey { replicas, origins: self.origin_survey.lock().clone() }
     }
 
-    /// A replica follows the addresses of other servers without a restart.
     pub fn needs_restart(&self, latest: &ClusterConfig) -> bool {
-        self.config.describe_differences(latest, "").is_some()
+        ClusterConfig { venue: self.get_parameters(), ..ClusterConfig::clone(&self.config) }.needs_restart(latest)
     }
 
-    /// Returns the revision of the configuration that is in effect.
-    pub fn get_config_revision(&self) -> u64 {
-        let latest = self.get_latest_config();
-        if self.needs_restart(&latest) { self.config.revision } else { latest.revision }
+    /// Returns the parameters that are in effect. Unlike those of `config`, they follow changes that need no restart.
+    pub fn get_parameters(&self) -> VenueParameters {
+        self.control_config.borrow().parameters.clone()
     }
 
     pub fn build_node_report(&self) -> NodeReport {
@@ -162,7 +162,8 @@ impl Context {
         // Until the replica has caught up, its state can be that of an earlier rollout.
         let is_admission_paused = is_ready && self.venue.read_state().is_paused_for_rollout();
         let config = self.get_latest_config();
-        let report = NodeReport::new(self.get_config_revision(), &config, self.started_at);
+        let report = NodeReport::new(self.config_revision.load(Ordering::Relaxed), &config, self.started_at);
+        let report = NodeReport { needs_restart: self.needs_restart(&config), ..report };
         let is_merged = |origin_index| {
             let state = self.venue.read_state();
             state.get_config().revision <= config.revision && state.get_unmerged_restore_time(origin_index).is_none()
@@ -214,15 +215,18 @@ impl Context {
                     }
                 });
             }
-            Output::Optimize(job) => {
+            Output::Optimize(mut job) => {
                 let context = self.clone();
                 tokio::spawn(async move {
-                    // The job has this replica's parameters. If later ones are committed, a restart ends the wait.
+                    // The job needs the committed parameters. If those need a restart, it ends the wait.
                     let revision = context.venue.read_state().get_config().revision;
-                    let is_in_effect = |latest: &Arc<ClusterConfig>| {
-                        latest.revision >= revision && latest.venue == context.config.venue
+                    let is_usable = |latest: &Arc<ClusterConfig>| {
+                        let running = ClusterConfig { venue: context.get_parameters(), ..(**latest).clone() };
+                        latest.revision >= revision && !running.needs_restart(latest)
                     };
-                    drop(context.latest_config.subscribe().wait_for(is_in_effect).await);
+                    if let Ok(latest) = context.latest_config.subscribe().wait_for(is_usable).await {
+                        job.set_parameters(&latest.venue);
+                    }
                     tokio::task::spawn_blocking(move || context.deliver_output(job.run()));
                 });
             }

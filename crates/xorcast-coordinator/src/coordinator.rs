@@ -123,7 +123,8 @@ impl Coordinator {
         };
         let (cells, cell_inputs): (_, Vec<_>) = (0..config.venue.cell_count).map(CellId).map(create_cell).unzip();
         let context = Arc::new(Context {
-            control_config: Arc::new(ControlConfig {
+            config_revision: config.revision.into(),
+            control_config: watch::Sender::new(Arc::new(ControlConfig {
                 parameters: config.venue.clone(),
                 replica,
                 replica_count: replica_count as u8,
@@ -131,7 +132,7 @@ impl Coordinator {
                 verifying_key: config.trust.coordinator_key,
                 retired_keys: config.trust.retired_coordinator_keys.clone(),
                 report_key: secrets.get_report_key().clone(),
-            }),
+            })),
             venue: Arc::default(),
             raft: RaftNode::open(&data_directory, ClusterIdentity::new(&config), peers.clone(), file_config.revision)?,
             proposer,

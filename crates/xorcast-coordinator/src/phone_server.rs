@@ -11,14 +11,14 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use xorcast_control::{Output, ReplicaInput, Session, SessionId};
 use xorcast_net::{
     AcceptPolicy, Acceptor, Claims, DatagramPath, MessageReader, MessageSender, MessageWriter, ReceiveError,
     accept_client, get_timestamp,
 };
-use xorcast_proto::{CellId, CoordinatorMessage, PhoneId, PhoneMessage};
+use xorcast_proto::{Capability, CoordinatorMessage, PhoneId, PhoneMessage};
 
 use crate::attendance::{record_attendance, record_revoked_phone};
 use crate::catalog_feed::CatalogFeed;
@@ -103,7 +103,6 @@ async fn serve_connection(
     let ((path, key), mut outputs) = (DatagramPath::generate(), Vec::new());
     let session = Arc::new(Mutex::new(Session::open(&context.config.venue, phone, session_id, &mut outputs)));
     let (path, channel_id) = (Arc::new(path), key.channel_id);
-    let (reached_origins, pong_cell) = (watch::Sender::default(), watch::Sender::new(CellId(0)));
     let connection = Connection {
         session: session_id,
         claims,
@@ -112,21 +111,17 @@ async fn serve_connection(
         path: path.clone(),
         router: session.clone(),
         datagram_permits: Arc::new(Semaphore::new(MAX_QUEUED_DATAGRAMS)),
-        reached_origins: reached_origins.clone(),
-        pong_cell: pong_cell.clone(),
-        first_unanswered_ping: Mutex::default(),
     };
     if !context.phones.insert_connection(phone, connection) {
         return;
     }
-    if reader.get_peer_protocol().capabilities.contains(xorcast_proto::Capability::Datagrams) {
+    if reader.get_peer_protocol().capabilities.contains(Capability::Datagrams) {
         sender.send(&CoordinatorMessage::DatagramKey(key));
     }
     send_config(&context, &context.get_latest_config(), claims, &sender);
     context.deliver_session_outputs(&mut outputs).await;
     sender.send(&catalog.build_summary_message());
-    let result =
-        forward_messages(&context, &catalog, &session, (reader, &sender), &path, &reached_origins, &pong_cell).await;
+    let result = forward_messages(&context, &catalog, &session, (reader, &sender), &path).await;
     // `Ok` means that the sender has closed, which a timeout in a write also causes.
     if result.as_ref().err().is_none_or(|error| matches!(error.downcast_ref(), Some(ReceiveError::Io(_)))) {
         outputs.push(Output::Replica(ReplicaInput::ConnectionLost { phone, session: session_id }));
@@ -146,8 +141,6 @@ async fn forward_messages(
     session: &Mutex<Session>,
     (mut reader, sender): (MessageReader, &MessageSender),
     path: &DatagramPath,
-    reached_origins: &watch::Sender<Vec<bool>>,
-    pong_cell: &watch::Sender<CellId>,
 ) -> Result<(), Box<dyn Error + Send + Sync>> {
     let mut outputs = Vec::new();
     let mut closure = std::pin::pin!(sender.wait_until_closed());
@@ -170,12 +163,6 @@ async fn forward_messages(
                 continue;
             } else if let PhoneMessage::Echo { id } = message {
                 sender.send(&CoordinatorMessage::EchoReply { id });
-                continue;
-            } else if let PhoneMessage::ReachedOrigins(is_reached) = message {
-                _ = reached_origins.send(is_reached);
-                continue;
-            } else if let PhoneMessage::Pong { cell } = message {
-                _ = pong_cell.send(cell);
                 continue;
             }
             session.lock().handle_message(message, &mut outputs)?;

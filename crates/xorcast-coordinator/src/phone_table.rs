@@ -3,14 +3,13 @@
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Instant;
 
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::Semaphore;
 use xorcast_control::{Session, SessionId, TokenIds};
 use xorcast_net::{Claims, DatagramPath, DatagramServer, MessageSender};
-use xorcast_proto::{CellId, CoordinatorMessage, PhoneId, PhoneMessage};
+use xorcast_proto::{CoordinatorMessage, PhoneId, PhoneMessage};
 
 pub struct Connection {
     pub session: SessionId,
@@ -22,18 +21,6 @@ pub struct Connection {
     pub router: Arc<Mutex<Session>>,
     /// One for each datagram that may wait in a cell's mailbox. Further ones are dropped.
     pub datagram_permits: Arc<Semaphore>,
-    /// The latest [`PhoneMessage::ReachedOrigins`].
-    pub reached_origins: watch::Sender<Vec<bool>>,
-    /// The cell of the latest [`PhoneMessage::Pong`].
-    pub pong_cell: watch::Sender<CellId>,
-    pub first_unanswered_ping: Mutex<Option<Ping>>,
-}
-
-#[derive(Clone)]
-pub struct Ping {
-    pub sent_at: Instant,
-    /// Changes when the phone answers.
-    pub pong_cell: watch::Receiver<CellId>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -68,27 +55,6 @@ impl PhoneTable {
 
     pub fn has_datagram_path(&self, phone: PhoneId) -> bool {
         self.connections.read().by_phone.get(&phone).is_some_and(|connection| connection.path.get_address().is_some())
-    }
-
-    pub fn watch_reached_origins(&self, phone: PhoneId) -> Option<watch::Receiver<Vec<bool>>> {
-        Some(self.connections.read().by_phone.get(&phone)?.reached_origins.subscribe())
-    }
-
-    /// Returns the first ping that `phone` has not answered, which is this one or an earlier one.
-    pub fn send_ping(&self, phone: PhoneId) -> Option<Ping> {
-        let ping = self.connections.read().by_phone.get(&phone).map(|connection| {
-            let mut ping = connection.first_unanswered_ping.lock();
-            ping.take_if(|ping| ping.pong_cell.has_changed().unwrap_or(true));
-            ping.get_or_insert_with(|| Ping { sent_at: Instant::now(), pong_cell: connection.pong_cell.subscribe() })
-                .clone()
-        })?;
-        self.send_message(phone, &CoordinatorMessage::Ping);
-        Some(ping)
-    }
-
-    /// Returns the cell of the last status of `phone`.
-    pub fn get_cell(&self, phone: PhoneId) -> Option<CellId> {
-        self.connections.read().by_phone.get(&phone)?.router.lock().get_cell()
     }
 
     pub fn count_phones(&self) -> usize {

@@ -170,18 +170,6 @@ fn list_config_problems(survey: &ClusterSurvey, config: &ClusterConfig, config_a
     let (revision, mut problems) = (config.revision, Vec::new());
     if let Some((server, dependency)) = survey.find_next_restart(config) {
         let remedy = match dependency {
-            Some(Dependency::Start(other) | Dependency::Readiness(other)) => {
-                Some(format!("Repair {other}, or close the match with `xorcast phase closed`"))
-            }
-            Some(Dependency::Answer(other)) => Some(format!(
-                "Check the network between {other} and the other servers, or close the match with `xorcast phase closed`"
-            )),
-            Some(Dependency::Link(first, second)) => {
-                Some(format!("Connect {first} and {second}, or close the match with `xorcast phase closed`"))
-            }
-            Some(Dependency::PhoneContact(other)) => {
-                Some(format!("Connect the phones to {other}, or close the match with `xorcast phase closed`"))
-            }
             Some(Dependency::NoOpenRequest) => Some("Wait, or close the match with `xorcast phase closed`".to_owned()),
             None if config_age >= ROLLOUT_TIMEOUT => Some(format!("Read the log of {server}, and restart or stop it")),
             _ => None,

@@ -49,7 +49,7 @@ pub async fn drive_replica(
     tokio::spawn(monitor_log_lag(context.clone()));
     tokio::spawn(monitor_commit_stall(context.clone()));
 
-    let mut replica = Replica::new(context.control_config.clone(), get_timestamp());
+    let mut replica = Replica::new(context.control_config.borrow().clone(), get_timestamp());
     let mut starvation = StarvationDetector::new(get_timestamp(), get_process_cpu_time());
     let (mut next_input, mut outputs) = (None, Vec::new());
     loop {
@@ -72,6 +72,7 @@ pub async fn drive_replica(
         }
         if get_timestamp() >= replica.next_timeout() {
             replica.set_leader(context.raft.get_status().leader == Some(context.peers.own_index));
+            replica.set_config(context.control_config.borrow().clone());
             replica.set_origin_count(context.config.origins.len() as u8);
             replica.set_available(context.is_available());
             let lag = context.input_lag.get_lag();

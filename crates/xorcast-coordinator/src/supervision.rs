@@ -5,12 +5,14 @@
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use xorcast_control::{Command, StoredConfig};
+use xorcast_control::{Command, ControlConfig, StoredConfig};
 use xorcast_net::{
-    ClusterConfig, ClusterSampler, ConfigError, MAX_CLOCK_OFFSET_S, MIN_REDUNDANT_REPLICA_COUNT, NodeSample, ServerId,
-    ServerRole, Surveyor, get_timestamp, measure_system_clock_offset, wait_for_restart_turn,
+    ClusterConfig, ClusterSampler, ConfigError, MAX_CLOCK_OFFSET_S, MIN_REDUNDANT_REPLICA_COUNT, NodeSample,
+    ROLLOUT_POLL_INTERVAL, ServerId, ServerRole, Surveyor, get_timestamp, measure_system_clock_offset,
+    wait_for_restart_turn,
 };
 
 use crate::admission_pause::control_admission;
@@ -35,7 +37,7 @@ pub async fn supervise_replica(context: Arc<Context>, data_directory: PathBuf) -
         Err(error) = control_admission(&context) => Err(error),
         never = run_deferred_merges(&context) => match never {},
         result = follow_configs(&context, data_directory) => result.map(|()| Stop::Exit),
-        result = wait_for_config_restart(&context) => result.map(|()| Stop::Restart { clock_step_s: 0.0 }),
+        result = apply_configs(&context) => result.map(|()| Stop::Restart { clock_step_s: 0.0 }),
         () = context.raft.restart_signal.notified() => Ok(Stop::Restart { clock_step_s: 0.0 }),
         clock_step_s = check_clock(&context) => Ok(Stop::Restart { clock_step_s }),
     }
@@ -141,18 +143,33 @@ fn propose_missing_config(context: &Context, config: &ClusterConfig) {
     }
 }
 
-async fn wait_for_config_restart(context: &Context) -> Result<(), ConfigError> {
+/// Applies each configuration that needs no restart. Returns when the replica can restart with any other.
+async fn apply_configs(context: &Context) -> Result<(), ConfigError> {
     let server = ServerId { role: ServerRole::Coordinator, index: context.peers.own_index.0.into() };
     let mut configs = context.latest_config.subscribe();
     loop {
         let target = configs.borrow_and_update().clone();
+        let needs_restart = context.needs_restart(&target);
         tokio::select! {
-            result = wait_for_restart_turn(server, &context.config, &target), if context.needs_restart(&target) => {
-                return result;
-            }
+            result = wait_for_restart_turn(server, &context.config, &target), if needs_restart => return result,
+            never = apply_live_settings(context, &target), if !needs_restart => match never {},
             _ = configs.changed() => {}
         }
     }
+}
+
+async fn apply_live_settings(context: &Context, target: &ClusterConfig) -> Infallible {
+    let current = context.control_config.borrow().clone();
+    while target.venue.origin_mbit_s != current.parameters.origin_mbit_s && !context.get_survey().do_origins_run(target)
+    {
+        tokio::time::sleep(ROLLOUT_POLL_INTERVAL).await;
+    }
+    if target.venue != current.parameters {
+        let next = ControlConfig { parameters: target.venue.clone(), ..ControlConfig::clone(&current) };
+        context.control_config.send_replace(Arc::new(next));
+    }
+    context.config_revision.store(target.revision, Ordering::Relaxed);
+    std::future::pending().await
 }
 
 /// Publishes whether this replica's clock is right. Returns the step of the system clock once a majority confirms it.

@@ -1,11 +1,16 @@
 //! Decides when the cluster can commit a change of its configuration. `rollout` then decides when each server applies it.
+//!
+//! No server can know which others each phone reaches. So a running server moves or restarts only while no request is
+//! open, and never during a match (journal/moves.md).
 
-use crate::{ClusterConfig, ClusterSurvey, Dependency, RadioConfig, ServerId};
+use xorcast_proto::VenueParameters;
+
+use crate::{ClusterConfig, ClusterSurvey, Dependency, ServerId};
 
 /// What a change requires before its commit.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ChangeCondition {
-    /// Servers with the old and with the new configuration can serve side by side.
+    /// Every running server applies the change without a restart.
     None,
     /// No request may be open, and none may be accepted until every server has the change.
     NoOpenRequest,
@@ -19,81 +24,75 @@ pub enum ChangeCondition {
 
 impl ClusterSurvey {
     /// The survey must be that of `current`, and `next` must have passed [`ClusterConfig::validate_successor`].
-    pub fn find_change_condition(
-        &self,
-        current: &ClusterConfig,
-        next: &ClusterConfig,
-        is_live: bool,
-    ) -> ChangeCondition {
+    pub fn plan_config_change(&self, current: &ClusterConfig, next: &ClusterConfig, is_live: bool) -> ChangeCondition {
         let is_moved =
             |ServerId { role, index }| current.list_addresses(role, index) != next.list_addresses(role, index);
         // A moved server exits. One that is down can always move, because that stops nothing.
-        let running_servers = self.list_servers().map(|(server, _)| server).filter(|&server| self.is_running(server));
-        let exiting_servers: Vec<_> = running_servers.clone().filter(|&server| is_moved(server)).collect();
+        let servers = self.list_servers().map(|(server, _)| server);
+        let exiting_servers: Vec<_> = servers.filter(|&server| self.is_running(server) && is_moved(server)).collect();
         let mut unsafe_changes = current.list_unsafe_changes(next);
-        let mut dependency = None;
-        if exiting_servers.len() > 1 {
-            return ChangeCondition::Refusal("cannot move several running servers at once; move one at a time".into());
-        } else if let [server] = exiting_servers[..] {
-            let move_dependency = (self.find_missing_replacement(server))
-                // A server that lags by two moves could lack the addresses of a majority.
-                .or_else(|| self.find_outdated_server(current).map(Dependency::Restart));
-            match move_dependency {
-                Some(Dependency::NoOpenRequest) => {
-                    unsafe_changes.push(format!("move {server}, which no other replaces,"))
-                }
-                // Without open requests, no phone may try that origin again.
-                Some(Dependency::PhoneContact(_)) if !is_live => unsafe_changes.push(format!("move {server}")),
-                Some(Dependency::Answer(missing)) => {
-                    return ChangeCondition::Unreachable(missing);
-                }
-                Some(Dependency::Start(missing)) => {
-                    return ChangeCondition::Refusal(format!(
-                        "cannot move {server} while {missing} is down; start or move {missing} first"
-                    ));
-                }
-                other => dependency = other,
-            }
-        } else if is_live && current.describe_differences(next, "").is_some() {
-            for server in running_servers {
-                match self.find_missing_replacement(server) {
-                    Some(Dependency::Answer(missing)) => {
-                        return ChangeCondition::Unreachable(missing);
-                    }
-                    Some(Dependency::Start(missing)) => {
-                        return ChangeCondition::Refusal(format!(
-                            "cannot restart {server} for this change in the phase live while {missing} is down; \
-                             start {missing}, or set the phase to closed"
-                        ));
-                    }
-                    // The restart then waits for a time without open requests.
-                    Some(Dependency::NoOpenRequest | Dependency::PhoneContact(_)) | None => {}
-                    other => dependency = other,
-                }
-            }
-        }
-        match dependency {
-            _ if is_live && !unsafe_changes.is_empty() => ChangeCondition::Refusal(format!(
+        unsafe_changes.extend(exiting_servers.iter().map(|server| format!("move {server}, which is running,")));
+        match exiting_servers[..] {
+            _ if unsafe_changes.is_empty() => ChangeCondition::None,
+            _ if is_live => ChangeCondition::Refusal(format!(
                 "cannot {} in the phase live, because accepted requests could miss their deadline; \
-                 set the phase to closed, and repeat the change",
-                unsafe_changes.join(" or ")
+                 set the phase to closed{}, and repeat the change",
+                unsafe_changes.join(" or "),
+                if unsafe_changes.len() == exiting_servers.len() { " or stop the server" } else { "" }
+            )),
+            [] => ChangeCondition::NoOpenRequest,
+            [server] => self.plan_move(server, current),
+            _ => ChangeCondition::Refusal("cannot move several running servers at once; move one at a time".into()),
+        }
+    }
+
+    /// The other servers must keep the cluster working until the operator has started `server` at its new address.
+    fn plan_move(&self, server: ServerId, current: &ClusterConfig) -> ChangeCondition {
+        let dependency = (self.find_missing_replacement(server))
+            // A server that lags by two moves could lack the addresses of a majority.
+            .or_else(|| self.find_outdated_server(current).map(Dependency::Restart));
+        match dependency {
+            None | Some(Dependency::NoOpenRequest) => ChangeCondition::NoOpenRequest,
+            Some(Dependency::Answer(missing)) => ChangeCondition::Unreachable(missing),
+            Some(Dependency::Start(missing)) => ChangeCondition::Refusal(format!(
+                "cannot move {server} while {missing} is down; start or move {missing} first"
             )),
             Some(dependency) => ChangeCondition::Wait(dependency),
-            None if unsafe_changes.is_empty() => ChangeCondition::None,
-            None => ChangeCondition::NoOpenRequest,
         }
     }
 }
 
 impl ClusterConfig {
-    /// Describes each change to `next` that can take capacity from accepted requests, such as "lower `venue.bus_mbit_s`".
-    /// A setting that has no rule here must not change. Moves of replicas and origins depend on which servers run.
+    /// Returns whether a server that runs with this configuration must restart to apply `next`. It follows higher rates,
+    /// the forecast of requests and the addresses of other servers while it runs.
+    pub fn needs_restart(&self, next: &Self) -> bool {
+        self.with_live_settings_of(next).describe_differences(next, "").is_some()
+    }
+
+    fn with_live_settings_of(&self, next: &Self) -> Self {
+        let venue = VenueParameters {
+            // A venue without a bus has other reserves.
+            bus_mbit_s: if self.venue.bus_mbit_s > 0.0 {
+                self.venue.bus_mbit_s.max(next.venue.bus_mbit_s)
+            } else {
+                0.0
+            },
+            origin_mbit_s: self.venue.origin_mbit_s.max(next.venue.origin_mbit_s),
+            forecast_request_share: next.venue.forecast_request_share,
+            forecast_burst_s: next.venue.forecast_burst_s,
+            ..self.venue.clone()
+        };
+        Self { venue, ..self.clone() }
+    }
+
+    /// Describes each change to `next` that restarts a server or reconnects phones, such as "lower `venue.bus_mbit_s`".
+    /// Moves of replicas and origins depend on which servers run.
     pub(crate) fn list_unsafe_changes(&self, next: &Self) -> Vec<String> {
         // The pattern is exhaustive, so a new field does not compile without a rule.
         let Self {
             revision: _,
             settings_revision: _,
-            trust: _,
+            trust,
             emulate_control_rtt,
             replicas_per_phone,
             venue,
@@ -101,31 +100,22 @@ impl ClusterConfig {
             origins,
             radios,
         } = self;
-        let find_unsafe_verb = |key: &str| match key {
-            "venue.bus_mbit_s" => (next.venue.bus_mbit_s < venue.bus_mbit_s).then_some("lower"),
-            "venue.origin_mbit_s" => (next.venue.origin_mbit_s < venue.origin_mbit_s).then_some("lower"),
-            "venue.bus_loss" => (next.venue.bus_loss > venue.bus_loss).then_some("raise"),
-            "venue.bus_turnaround_us" => (next.venue.bus_turnaround_us > venue.bus_turnaround_us).then_some("raise"),
-            "venue.control_rtt_ms" => (next.venue.control_rtt_ms > venue.control_rtt_ms).then_some("raise"),
-            "venue.cell_count" | "venue.forecast_request_share" | "venue.forecast_burst_s" => None,
-            _ => Some("change"),
+        let get_verb = |key: &str| match key {
+            "venue.bus_mbit_s" if next.venue.bus_mbit_s < venue.bus_mbit_s => "lower",
+            "venue.origin_mbit_s" => "lower",
+            _ => "change",
         };
         let next_settings = next.list_replicated_settings();
-        let mut changes: Vec<_> = (self.list_replicated_settings().into_iter())
+        let mut changes: Vec<_> = (self.with_live_settings_of(next).list_replicated_settings().into_iter())
             .filter(|(key, value)| key.starts_with("venue.") && next_settings[key] != *value)
-            .filter_map(|(key, _)| Some(format!("{} `{key}`", find_unsafe_verb(&key)?)))
+            .map(|(key, _)| format!("{} `{key}`", get_verb(&key)))
             .collect();
-
-        let keeps_cells = |(radio, next_radio): (&RadioConfig, &RadioConfig)| {
-            (&next_radio.address, next_radio.cells.start) == (&radio.address, radio.cells.start)
-                && next_radio.cells.end >= radio.cells.end
-        };
-        let keeps_radios = next.radios.len() == radios.len() && radios.iter().zip(&next.radios).all(keeps_cells);
         let rules = [
+            (next.trust != *trust, "change the keys"),
             (next.emulate_control_rtt != *emulate_control_rtt, "change `emulate_control_rtt`"),
             (next.replicas_per_phone != *replicas_per_phone, "change `replicas_per_phone`"),
             (next.origins.len() != origins.len(), "add an origin"),
-            (!keeps_radios, "change `radios`"),
+            (next.radios != *radios, "change `radios`"),
         ];
         changes.extend(rules.into_iter().filter(|&(is_unsafe, _)| is_unsafe).map(|(_, change)| change.to_owned()));
         changes

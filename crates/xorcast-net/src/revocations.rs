@@ -4,30 +4,16 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::Deserialize;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use crate::{Claims, ClusterConfig, ConfigError, ServerRole, TokenError, build_https_client};
+use crate::{Claims, ClusterConfig, ConfigError, RadioReport, ServerRole, TokenError, build_https_client};
 
 /// The path at which a replica lists the revoked IDs. It needs no token, because an ID alone grants nothing.
 pub const REVOCATIONS_PATH: &str = "/v1/revocations";
 
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// The query of a radio's polls during a rotation, because replicas need not be able to connect to a radio.
-#[derive(Clone, Deserialize)]
-pub struct RadioReport {
-    pub radio_index: usize,
-    /// In PEM.
-    pub certificate: String,
-}
-
-impl RadioReport {
-    /// A running radio reports within this time.
-    pub const TIMEOUT: Duration = POLL_INTERVAL.saturating_mul(3);
-}
 
 /// The union of what every replica has answered. Dropping it ends the polling.
 pub struct RevocationList {
@@ -63,10 +49,7 @@ async fn follow_replicas(
     report: RadioReport,
     revoked_ids: watch::Sender<HashSet<u64>>,
 ) {
-    let query = match config.trust.is_rotating() {
-        true => vec![("radio_index", report.radio_index.to_string()), ("certificate", report.certificate)],
-        false => Vec::new(),
-    };
+    let query = config.trust.is_rotating().then_some(report);
     loop {
         let urls = config
             .list_http_addresses(ServerRole::Coordinator)
@@ -81,7 +64,7 @@ async fn follow_replicas(
 async fn poll_replica(
     client: reqwest::Client,
     url: String,
-    query: Vec<(&str, String)>,
+    query: Option<RadioReport>,
     revoked_ids: watch::Sender<HashSet<u64>>,
 ) {
     loop {

@@ -1,6 +1,6 @@
 //! Decides when a server restarts with a committed configuration (journal/operator-commands.md).
 //!
-//! A server restarts only while others replace it, or while the cluster has no open request and accepts none. Every
+//! A server that serves phones restarts only while the cluster has no open request and accepts none. Every
 //! server, `xorcast status` and the waiting command apply the same rule to their own survey.
 
 use std::time::Duration;
@@ -34,19 +34,8 @@ pub enum Dependency {
     Link(ServerId, ServerId),
     #[error("phones to reconnect to {0}")]
     Reconnection(ServerId),
-    /// A replica that some phones of a moved replica do not reach, or see [`ClusterSurvey::is_unreached_origin`].
-    #[error("a phone to reach {0}, to which phones have failed to connect")]
-    PhoneContact(ServerId),
-    /// The configuration has too few servers of the role for one to replace another.
-    #[error("a time without open requests, because no other server replaces it")]
+    #[error("a time without open requests")]
     NoOpenRequest,
-}
-
-impl Dependency {
-    /// Returns whether the rollout stays where it is until a server is repaired or admission pauses.
-    pub fn is_stall(self) -> bool {
-        !matches!(self, Self::Restart(_) | Self::Reconnection(_))
-    }
 }
 
 impl ClusterSurvey {
@@ -107,7 +96,7 @@ impl ClusterSurvey {
 
     /// Returns `None` if the others can serve without `server`: one other origin is ready, or all other replicas are
     /// ready and keep a majority.
-    pub fn find_missing_replacement(&self, server: ServerId) -> Option<Dependency> {
+    pub(crate) fn find_missing_replacement(&self, server: ServerId) -> Option<Dependency> {
         let others = self.list_servers().filter(|&(other, _)| other.role == server.role && other != server);
         let find_dependency = |(other, report): (ServerId, Option<&NodeReport>)| match report {
             None if self.is_running(other) => Some(Dependency::Answer(other)),
@@ -115,7 +104,6 @@ impl ClusterSurvey {
             Some(report) if !report.is_ready || self.is_silent_origin(other) => Some(Dependency::Readiness(other)),
             Some(report) if is_reconnecting(report) => Some(Dependency::Reconnection(other)),
             Some(report) if other.role == ServerRole::Coordinator => self.find_missing_link(server, other, report),
-            Some(_) if self.is_unreached_origin(other) => Some(Dependency::PhoneContact(other)),
             Some(_) => None,
         };
         let rank_dependency = |dependency: &Option<Dependency>| {
@@ -149,52 +137,43 @@ impl ClusterSurvey {
 
     /// Returns `None` if `server` can restart with `target` now.
     pub fn find_restart_dependency(&self, server: ServerId, target: &ClusterConfig) -> Option<Dependency> {
-        let is_paused = self.is_admission_paused();
         let is_ready = self.get_report(server).is_none_or(|report| report.is_ready);
         let earlier_servers = self.list_working_servers().take_while(|&(other, _)| other != server);
-        let find_predecessor = |(other, report): (ServerId, &NodeReport)| {
-            // An origin that is not ready can itself be waiting for a later one.
-            let is_awaited = is_paused || report.is_ready || other.role != server.role;
-            (is_awaited && report.config_revision < target.revision).then_some(Dependency::Restart(other))
-        };
+        let mut replica_reports = self.replicas.list_samples().map(|(_, sample)| &sample.report);
         match server.role {
             // A silent origin can need the addresses in `target` to report again.
-            ServerRole::Origin if is_paused || self.is_silent_origin(server) => None,
-            ServerRole::Origin if !is_ready => self.find_missing_replacement(server),
+            ServerRole::Origin if self.is_admission_paused() || self.is_silent_origin(server) => None,
             // A replica that is not ready serves nobody.
             ServerRole::Coordinator if !is_ready => None,
-            _ => earlier_servers.clone().find_map(find_predecessor).or_else(|| match is_paused {
-                // Without open requests, only the load of the reconnections is a reason to restart in turn.
-                true => (earlier_servers.filter(|(other, _)| other.role == server.role))
-                    .find_map(|(other, report)| is_reconnecting(report).then_some(Dependency::Reconnection(other))),
-                false => self.find_missing_replacement(server),
-            }),
+            // Without open requests, only the load of the reconnections is a reason to restart in turn.
+            _ if self.is_admission_paused() => (earlier_servers.clone())
+                .find_map(|(other, report)| {
+                    (report.config_revision < target.revision).then_some(Dependency::Restart(other))
+                })
+                .or_else(|| {
+                    let mut replicas = earlier_servers.filter(|(other, _)| other.role == server.role);
+                    replicas
+                        .find_map(|(other, report)| is_reconnecting(report).then_some(Dependency::Reconnection(other)))
+                }),
+            // The server has missed the rollout, and a planner can already count on what `target` changes.
+            _ if replica_reports.any(|report| report.config_revision >= target.revision) => None,
+            _ => Some(Dependency::NoOpenRequest),
         }
     }
 
-    /// Returns the server that restarts next, and what it waits for. `None` if every running server has `target`.
+    /// Returns the server that applies `target` next, and what it waits for. `None` if every running server has `target`.
     pub fn find_next_restart(&self, target: &ClusterConfig) -> Option<(ServerId, Option<Dependency>)> {
+        let needs_restart = self.replicas.list_samples().any(|(_, sample)| sample.report.needs_restart);
         let outdated_servers =
             self.list_working_servers().filter(|(_, report)| report.config_revision < target.revision);
-        let restarts = outdated_servers.map(|(server, _)| (server, self.find_restart_dependency(server, target)));
+        let restarts = outdated_servers
+            .map(|(server, _)| (server, self.find_restart_dependency(server, target).filter(|_| needs_restart)));
         restarts.min_by_key(|(_, dependency)| dependency.is_some())
     }
 
-    /// Returns whether `server` must restart at once, because a planner can already count on what `target` changes.
-    /// That happens to a server that was down or paused during the rollout, and after the crash of a replica.
-    /// It also happens to an origin that has returned with settings which a restore has lost, and a merge has deferred.
-    fn is_overdue(&self, server: ServerId, running: &ClusterConfig, target: &ClusterConfig) -> bool {
-        let has_target = |(_, sample): (usize, &crate::NodeSample)| sample.report.config_revision >= target.revision;
-        let has_other_cap =
-            server.role == ServerRole::Origin && running.venue.origin_mbit_s != target.venue.origin_mbit_s;
-        // Only radios and phones use `radios`, and no planner depends on the number of origins.
-        let origins = if server.role == ServerRole::Origin { &running.origins } else { &target.origins }.clone();
-        let used_settings = ClusterConfig { origins, radios: target.radios.clone(), ..running.clone() };
-        let is_incompatible = has_other_cap || !used_settings.list_unsafe_changes(target).is_empty();
-        let has_lost_settings =
-            server.role == ServerRole::Origin && running.get_settings_revision() > target.get_settings_revision();
-        has_lost_settings
-            || (is_incompatible && self.replicas.list_samples().any(has_target) && !self.is_admission_paused())
+    /// Returns whether every working origin has `target`, so that a planner may count on its cap.
+    pub fn do_origins_run(&self, target: &ClusterConfig) -> bool {
+        self.find_outdated_server(target).is_none_or(|server| server.role != ServerRole::Origin)
     }
 }
 
@@ -202,7 +181,7 @@ fn is_reconnecting(report: &NodeReport) -> bool {
     report.timestamp - report.started_at < RECONNECTION_DELAY
 }
 
-/// Waits until `server`, which runs with `running`, can restart with `target`. A radio has no replacement to wait for.
+/// Waits until `server` can restart with `target`. A radio does so at once.
 pub async fn wait_for_restart_turn(
     server: ServerId,
     running: &ClusterConfig,
@@ -214,8 +193,10 @@ pub async fn wait_for_restart_turn(
     let (sampler, mut last_dependency) = (ClusterSampler::new(target)?, None);
     loop {
         let survey = sampler.fetch_survey().await;
-        let dependency = survey.find_restart_dependency(server, target);
-        let Some(dependency) = dependency.filter(|_| !survey.is_overdue(server, running, target)) else {
+        // The origin has returned with settings which a restore has lost, and a merge has deferred.
+        let has_lost_settings =
+            server.role == ServerRole::Origin && running.get_settings_revision() > target.get_settings_revision();
+        let Some(dependency) = survey.find_restart_dependency(server, target).filter(|_| !has_lost_settings) else {
             return Ok(());
         };
         if last_dependency.replace(dependency) != Some(dependency) {

@@ -52,6 +52,9 @@ pub struct NodeReport {
     pub protocol_version: u16,
     /// The revision of the configuration that is in effect.
     pub config_revision: u64,
+    /// The server is a replica that must restart to apply `latest_config`.
+    #[serde(default)]
+    pub needs_restart: bool,
     /// The latest configuration that the server knows, in TOML.
     pub latest_config: String,
     pub timestamp: Timestamp,
@@ -115,6 +118,7 @@ impl NodeReport {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             protocol_version: PROTOCOL_VERSION,
             config_revision,
+            needs_restart: false,
             latest_config: latest_config.to_toml(),
             timestamp: get_timestamp(),
             system_clock_offset_s: measure_system_clock_offset(),

@@ -104,6 +104,25 @@ pub fn verify_certificate(trust: &TrustAnchors, role: ServerRole, pem: &str) -> 
     result.map(drop).map_err(ConfigError::from_tls)
 }
 
+pub(crate) fn sign_with_identity(identity: &TlsIdentity, message: &[u8]) -> Result<Vec<u8>, ConfigError> {
+    let (provider, (_, key)) = (create_provider(), parse_identity(identity)?);
+    let key = provider.key_provider.load_private_key(key).map_err(ConfigError::from_tls)?;
+    let signer = key.choose_scheme(&provider.signature_verification_algorithms.supported_schemes());
+    signer
+        .ok_or_else(|| ConfigError::from_tls("the key has no supported signature scheme"))?
+        .sign(message)
+        .map_err(ConfigError::from_tls)
+}
+
+/// Returns whether the key of the certificate `pem` has signed `message`.
+pub(crate) fn verify_identity_signature(pem: &str, message: &[u8], signature: &[u8]) -> bool {
+    let Ok(certificate) = parse_certificate(pem) else { return false };
+    let mut algorithms = create_provider().signature_verification_algorithms.all.iter();
+    webpki::EndEntityCert::try_from(&certificate).is_ok_and(|certificate| {
+        algorithms.any(|&algorithm| certificate.verify_signature(algorithm, message, signature).is_ok())
+    })
+}
+
 /// Returns whether `error`, or one of its causes, reports a certificate from an xorcast authority that is not trusted.
 /// All of those have one name, so their signature fails; a captive portal's certificate has an unknown issuer instead.
 pub fn is_other_authority(error: &(dyn std::error::Error + 'static)) -> bool {

@@ -117,16 +117,6 @@ impl FetchClient {
     }
 }
 
-/// Returns, for each origin, whether it accepts a new connection within `timeout`.
-pub async fn probe_origins(config: &ClusterConfig, token: Token, timeout: Duration) -> Result<Vec<bool>, ConfigError> {
-    let connector = &Connector::for_phone(config, ServerRole::Origin, token)?;
-    let probes = config.origins.iter().map(|origin| async move {
-        let connection = connector.connect(&origin.fetch_address, MAX_RESPONSE_BYTES);
-        matches!(tokio::time::timeout(timeout, connection).await, Ok(Ok(_)))
-    });
-    Ok(futures_util::future::join_all(probes).await)
-}
-
 async fn run_connection(
     connector: Connector,
     address: &Address,

@@ -54,6 +54,10 @@ pub struct CapSetting {
 }
 
 impl CapSetting {
+    fn new(config: &OriginConfig) -> Self {
+        Self { bytes_per_second: config.cap_bytes_per_second as u64, config_revision: config.config_revision }
+    }
+
     fn is_superseded_by(self, other: Self) -> bool {
         self.config_revision < other.config_revision && self.bytes_per_second != other.bytes_per_second
     }
@@ -140,10 +144,7 @@ impl CapLease {
         origin_votes[usize::from(config.origin_index)] = Timestamp(u64::MAX);
         Self {
             origin_index: config.origin_index,
-            cap: CapSetting {
-                bytes_per_second: config.cap_bytes_per_second as u64,
-                config_revision: config.config_revision,
-            },
+            cap: CapSetting::new(config),
             origin_votes,
             replica_votes: vec![Timestamp(0); config.replica_count.into()],
             expires_at: Timestamp(if config.origin_count == 1 { u64::MAX } else { 0 }),
@@ -158,6 +159,10 @@ impl CapLease {
             is_peer_slow: BTreeMap::new(),
             latencies: VoterLatencies::new(config),
         }
+    }
+
+    pub fn set_cap(&mut self, config: &OriginConfig) {
+        self.cap = CapSetting::new(config);
     }
 
     pub fn is_held(&self, now: Timestamp) -> bool {

@@ -27,6 +27,10 @@ impl RateLimiter {
         Self { bytes_per_second, burst, empty_at: now, window: VecDeque::new(), window_bytes: 0 }
     }
 
+    pub fn set_rate(&mut self, bytes_per_second: f64) {
+        self.bytes_per_second = bytes_per_second as u64;
+    }
+
     /// Returns the limit in bytes per second.
     pub fn get_rate(&self) -> u64 {
         self.bytes_per_second

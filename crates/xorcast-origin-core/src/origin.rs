@@ -68,6 +68,16 @@ impl OriginConfig {
             connection_window_bytes: None,
         }
     }
+
+    /// Returns the rates of the lease's holder and of each origin without the lease.
+    fn split_cap(&self) -> (f64, f64) {
+        let standby_rate = if self.origin_count > 1 { self.cap_bytes_per_second * STANDBY_CAP_SHARE } else { 0.0 };
+        (self.cap_bytes_per_second - standby_rate, standby_rate / f64::from(self.origin_count))
+    }
+}
+
+fn get_max_chunk_bytes(lease_rate: f64) -> u64 {
+    ((lease_rate * MAX_CHUNK_SECONDS) as u64).min(MAX_CHUNK_BYTES)
 }
 
 /// Over any one second, the `charged_bytes` of all origins' outputs sum to at most the cap.
@@ -139,12 +149,11 @@ pub struct Origin<S: PieceSource> {
 
 impl<S: PieceSource> Origin<S> {
     pub fn new(now: Timestamp, config: OriginConfig, source: S) -> Self {
-        let standby_rate = if config.origin_count > 1 { config.cap_bytes_per_second * STANDBY_CAP_SHARE } else { 0.0 };
-        let lease_rate = config.cap_bytes_per_second - standby_rate;
+        let (lease_rate, standby_rate) = config.split_cap();
         // With a smaller burst, each keepalive would discard the credit that a waiting piece has accumulated.
         let piece_time_s = count_wire_bytes(config.charged_geometry.piece_bytes()) as f64 / lease_rate;
         let burst = BURST.max(Duration::from_secs_f64(piece_time_s.min(1.0)));
-        let mut standby_limiter = RateLimiter::new(now, standby_rate / f64::from(config.origin_count), 4 * BURST);
+        let mut standby_limiter = RateLimiter::new(now, standby_rate, 4 * BURST);
         standby_limiter.take_over(now, count_wire_bytes(0));
         Self {
             source,
@@ -160,13 +169,23 @@ impl<S: PieceSource> Origin<S> {
             fill_reached_at: None,
             lease_limiter: RateLimiter::new(now, lease_rate, burst),
             standby_limiter,
-            max_chunk_bytes: ((lease_rate * MAX_CHUNK_SECONDS) as u64).min(MAX_CHUNK_BYTES),
+            max_chunk_bytes: get_max_chunk_bytes(lease_rate),
             uncharged_handshake_bytes: 0,
             next_send: Some(now),
             next_keepalive_scan: now,
             next_source_poll: now,
             config,
         }
+    }
+
+    /// `cap_bytes_per_second` must not be lower than before, because another origin may still enforce the earlier cap.
+    pub fn raise_cap(&mut self, now: Timestamp, cap_bytes_per_second: f64, config_revision: u64) {
+        self.config = OriginConfig { cap_bytes_per_second, config_revision, ..self.config };
+        let (lease_rate, standby_rate) = self.config.split_cap();
+        self.lease_limiter.set_rate(lease_rate);
+        self.standby_limiter.set_rate(standby_rate);
+        self.lease.set_cap(&self.config);
+        (self.max_chunk_bytes, self.next_send) = (get_max_chunk_bytes(lease_rate), Some(now));
     }
 
     pub fn holds_lease(&self, now: Timestamp) -> bool {

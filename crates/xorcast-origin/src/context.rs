@@ -16,7 +16,10 @@ use crate::surveyor::Surveyor;
 use crate::voter_probes::VoterProbes;
 
 pub struct Context {
+    /// The configuration at the start.
     pub config: Arc<ClusterConfig>,
+    /// Has the current cap, and the current addresses of the other servers.
+    pub latest_config: tokio::sync::watch::Sender<Arc<ClusterConfig>>,
     pub signing_key: SigningKey,
     pub access: Arc<AccessControl>,
     pub library: Arc<Library>,

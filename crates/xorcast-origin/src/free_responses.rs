@@ -25,7 +25,7 @@ pub fn get_connection(extensions: &Extensions) -> Option<&ConnectionHandle> {
 }
 
 pub struct PauseSchedule {
-    cap_bytes_per_second: f64,
+    pub cap_bytes_per_second: f64,
     budget: Duration,
     updated_at: Instant,
     pause_end: Instant,

@@ -36,7 +36,8 @@ pub fn build_router(context: Arc<Context>, origin_index: u8, token: &xorcast_net
     let token_key = keys.find(|key| token.verify(key, get_timestamp()).is_ok());
     let started_at = get_timestamp();
     let get_node_report = async move |state: State<Arc<Context>>| {
-        let mut report = NodeReport::new(state.config.revision, &state.config, started_at);
+        let config = state.latest_config.borrow().clone();
+        let mut report = NodeReport::new(config.revision, &config, started_at);
         report.unapplied_changes.clone_from(&state.memory.unapplied_changes);
         let disk_fault = state.disk_monitor.get_fault().map(|fault| fault.to_string());
         let PhoneContact { reached_at, failed_over_at, fill_reached_at, fill_failed_over_at } =
@@ -143,7 +144,7 @@ async fn get_memory(
     let xorcast_api::OriginRecord { catalog, layouts } = (*context.memory.get_record()).clone();
     Ok(Json(OriginMemory {
         origin_index,
-        config: context.config.to_toml(),
+        config: context.latest_config.borrow().to_toml(),
         superseded_config: context.memory.superseded_config.clone(),
         revoked_token_ids: context.access.list_revoked_token_ids(),
         catalog,

@@ -5,6 +5,7 @@
 mod access;
 mod clip;
 mod clip_file;
+mod cluster_links;
 mod codeword;
 mod collector;
 mod context;

@@ -40,7 +40,7 @@ pub struct Library {
     pub max_open_clips: usize,
     geometry: Geometry,
     http_client: reqwest::Client,
-    peers: Vec<Address>,
+    peers: Mutex<Vec<Address>>,
     slots: Mutex<FxHashMap<Hash, (Instant, Arc<Slot>)>>,
     short_pass_permits: Arc<Semaphore>,
     long_pass_permits: Arc<Semaphore>,
@@ -78,7 +78,7 @@ impl Library {
             max_open_clips: MAX_OPEN_CLIPS.min(xorcast_net::raise_file_limit() / FILE_LIMIT_PER_CLIP).max(1) as usize,
             geometry,
             http_client,
-            peers,
+            peers: Mutex::new(peers),
             slots: Mutex::default(),
             short_pass_permits: Arc::new(Semaphore::new(MAX_SHORT_PASSES)),
             long_pass_permits: Arc::new(Semaphore::new(MAX_LONG_PASSES)),
@@ -86,7 +86,11 @@ impl Library {
     }
 
     pub fn has_peers(&self) -> bool {
-        !self.peers.is_empty()
+        !lock_mutex(&self.peers).is_empty()
+    }
+
+    pub fn set_peers(&self, peers: Vec<Address>) {
+        *lock_mutex(&self.peers) = peers;
     }
 
     /// A slot without a clip displaces no open one, because any phone can name any hash.
@@ -322,7 +326,8 @@ impl Library {
 
     /// Returns the clip from the first other origin that sends the right bytes.
     async fn copy_clip(self: &Arc<Self>, encoding_hash: Hash) -> Option<Arc<StoredClip>> {
-        for address in &self.peers {
+        let peers = lock_mutex(&self.peers).clone();
+        for address in &peers {
             match self.download_clip(address, &encoding_hash).await {
                 Ok(file) => {
                     tracing::info!(encoding_hash = format_hash(&encoding_hash), %address, "copied a clip");

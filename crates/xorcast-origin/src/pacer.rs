@@ -54,6 +54,12 @@ pub enum Command {
     LeaseRequest(LeaseRequest, oneshot::Sender<bool>),
     LeaseVote(Voter, LeaseRequest),
     LeaseFailure(Voter, LeaseRequest),
+    RaiseCap {
+        bytes_per_second: f64,
+        config_revision: u64,
+    },
+    /// The pacer puts its newest lease request for this voter into the channel.
+    SetVoter(Voter, watch::Sender<Option<LeaseRequest>>),
 }
 
 #[derive(Clone)]
@@ -80,6 +86,31 @@ impl PacerHandle {
     pub async fn send_command(&self, command: Command) {
         // The pacer ends only at shutdown, which also closes every connection's outputs.
         let _ = self.commands.send(command).await;
+    }
+
+    /// Sends the newest lease request to `voter`, without waiting for the previous answer.
+    pub async fn request_votes(self, voter: Voter, address: Address, http_client: reqwest::Client) {
+        let ((sender, mut requests), url) = (watch::channel(None), address.format_url(LEASE_PATH));
+        self.send_command(Command::SetVoter(voter, sender)).await;
+        let mut pending_requests = JoinSet::new();
+        while requests.changed().await.is_ok() {
+            // A finished task stays in the set until it is joined.
+            if pending_requests.len() >= MAX_PENDING_LEASE_REQUESTS {
+                pending_requests.join_next().await;
+            }
+            let Some(request) = *requests.borrow_and_update() else { continue };
+            let http_request = http_client.post(&url).json(&request).timeout(LEASE_REQUEST_TIMEOUT);
+            let pacer = self.clone();
+            pending_requests.spawn(async move {
+                if let Ok(response) = send_request(http_request).await
+                    && let Ok(true) = response.json().await
+                {
+                    pacer.send_command(Command::LeaseVote(voter, request)).await;
+                } else {
+                    pacer.send_command(Command::LeaseFailure(voter, request)).await;
+                }
+            });
+        }
     }
 
     pub async fn open_connection(&self) -> PacedConnection {
@@ -161,39 +192,6 @@ impl Pacer {
         }
     }
 
-    /// Returns a task that sends the newest lease request to `voter`, without waiting for the previous answer.
-    pub fn add_voter(
-        &mut self,
-        voter: Voter,
-        address: &Address,
-        http_client: reqwest::Client,
-    ) -> impl Future<Output = ()> + use<> {
-        let (sender, mut requests) = watch::channel(None);
-        self.voters.insert(voter, sender);
-        let (url, pacer) = (address.format_url(LEASE_PATH), self.handle.clone());
-        async move {
-            let mut pending_requests = JoinSet::new();
-            while requests.changed().await.is_ok() {
-                // A finished task stays in the set until it is joined.
-                if pending_requests.len() >= MAX_PENDING_LEASE_REQUESTS {
-                    pending_requests.join_next().await;
-                }
-                let Some(request) = *requests.borrow_and_update() else { continue };
-                let http_request = http_client.post(&url).json(&request).timeout(LEASE_REQUEST_TIMEOUT);
-                let pacer = pacer.clone();
-                pending_requests.spawn(async move {
-                    if let Ok(response) = send_request(http_request).await
-                        && let Ok(true) = response.json().await
-                    {
-                        pacer.send_command(Command::LeaseVote(voter, request)).await;
-                    } else {
-                        pacer.send_command(Command::LeaseFailure(voter, request)).await;
-                    }
-                });
-            }
-        }
-    }
-
     pub async fn run(mut self) {
         let mut outputs = Vec::new();
         loop {
@@ -243,6 +241,12 @@ impl Pacer {
             }
             Command::LeaseVote(voter, request) => self.origin.handle_lease_vote(now, voter, request, outputs),
             Command::LeaseFailure(voter, request) => self.origin.handle_lease_failure(now, voter, request),
+            Command::SetVoter(voter, requests) => _ = self.voters.insert(voter, requests),
+            Command::RaiseCap { bytes_per_second, config_revision } => {
+                self.origin.raise_cap(now, bytes_per_second, config_revision);
+                self.pause_schedule.cap_bytes_per_second = bytes_per_second;
+                self.metrics.cap_bytes_per_second.set(bytes_per_second as i64);
+            }
         }
     }
 
@@ -282,7 +286,9 @@ impl Pacer {
             self.metrics.rejections.get_or_create(&[("reason", format!("{reason:?}"))]).inc();
         }
         match output {
-            OriginOutput::RequestLease { voter, request } => _ = self.voters[&voter].send_replace(Some(request)),
+            OriginOutput::RequestLease { voter, request } => {
+                _ = self.voters.get(&voter).map(|requests| requests.send_replace(Some(request)));
+            }
             OriginOutput::Send { connection, .. } | OriginOutput::SendFill { connection, .. } => {
                 if self.connections.get(&connection).is_some_and(|sender| sender.try_send(output).is_err()) {
                     self.close_connection(connection);

@@ -4,17 +4,16 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
-use xorcast_api::ApiClient;
 use xorcast_net::{
     Acceptor, BulkGroup, ClusterConfig, ConfigError, HttpsListener, OriginSecrets, ServerRole, build_https_client,
     create_https_client_builder, serve_http,
 };
-use xorcast_origin_core::{OriginConfig, Voter};
-use xorcast_proto::ReplicaIndex;
+use xorcast_origin_core::OriginConfig;
 
 use crate::access::AccessControl;
+use crate::cluster_links::ClusterLinks;
 use crate::collector::GarbageCollector;
 use crate::context::Context;
 use crate::disk_monitor::{DiskMonitor, monitor_disk};
@@ -25,10 +24,9 @@ use crate::maintenance::{prepare_clips, repair_store};
 use crate::memory::CatalogMemory;
 use crate::metrics::Metrics;
 use crate::pacer::Pacer;
-use crate::retained_clips::copy_retained_clips;
 use crate::store::Store;
 use crate::store_error::StoreError;
-use crate::survey::{follow_catalog, report_to_replica, survey_store};
+use crate::survey::survey_store;
 use crate::surveyor::Surveyor;
 use crate::verification_mark::{read_mark, store_marks};
 use crate::voter_probes::VoterProbes;
@@ -74,6 +72,7 @@ pub enum StartError {
 
 /// A running origin. Dropping it aborts its tasks.
 pub struct OriginServer {
+    latest_config: watch::Sender<Arc<ClusterConfig>>,
     tasks: JoinSet<()>,
     http_task: JoinSet<()>,
     http_shutdown: oneshot::Sender<()>,
@@ -99,9 +98,8 @@ impl OriginServer {
 
         let (config, metrics, mut tasks) = (Arc::new(config), Metrics::default(), JoinSet::new());
         let peers = (0..origin_count).zip(&config.origins).filter(|&(index, _)| usize::from(index) != origin_index);
-        let peer_addresses: Vec<_> = peers.clone().map(|(_, peer)| peer.http_address.clone()).collect();
-        let library =
-            Arc::new(Library::new(store, config.venue.geometry, origin_client.clone(), peer_addresses.clone()));
+        let peer_addresses: Vec<_> = peers.map(|(_, peer)| peer.http_address.clone()).collect();
+        let library = Arc::new(Library::new(store, config.venue.geometry, origin_client.clone(), peer_addresses));
         let free_connections = BulkGroup::default();
         let access = Arc::new(AccessControl::new(config.clone(), &data_directory, free_connections.clone()));
         let memory = Arc::new(CatalogMemory::open(&data_directory, &config));
@@ -109,68 +107,43 @@ impl OriginServer {
             OriginConfig::new(&config.venue, origin_index as u8, origin_count, config.coordinators.len() as u8);
         let pacer_config = OriginConfig { config_revision: config.revision, ..pacer_config };
         let source = LibrarySource::new(library.clone());
-        let mut pacer = Pacer::new(pacer_config, source, free_connections.clone(), egress_log, metrics.clone());
-        let surveyor = Surveyor::default();
-        for (index, peer) in peers {
-            // Until it has caught up, this origin displaces no other. The replicas still elect it if it is alone.
-            let request_votes = pacer.add_voter(Voter::Origin(index), &peer.http_address, origin_client.clone());
-            let mut is_caught_up = surveyor.is_caught_up.subscribe();
-            tasks.spawn(async move {
-                if is_caught_up.wait_for(|&is_caught_up| is_caught_up).await.is_ok() {
-                    request_votes.await;
-                }
-            });
-        }
-        let base_urls: Vec<_> = config.coordinators.iter().map(|replica| replica.api_address.format_url("")).collect();
-        let create_api_client = |base_urls| {
-            ApiClient::new(coordinator_client.clone(), base_urls, secrets.token.as_str())
-                .with_retry_timeout(Duration::ZERO)
-        };
-        for (index, replica) in config.coordinators.iter().enumerate() {
-            let voter = Voter::Replica(ReplicaIndex(index as u8));
-            tasks.spawn(pacer.add_voter(voter, &replica.api_address, coordinator_client.clone()));
-            let api = create_api_client(vec![base_urls[index].clone()]);
-            let http_address = config.origins[origin_index].http_address.to_string();
-            tasks.spawn(memory.clone().follow_replica(origin_index as u8, http_address, api.clone()));
-            tasks.spawn(access.clone().follow_replica(index, api));
-        }
-
+        let pacer = Pacer::new(pacer_config, source, free_connections.clone(), egress_log, metrics.clone());
+        let latest_config = watch::Sender::new(config.clone());
         let context = Arc::new(Context {
             handshake_bytes: HANDSHAKE_OVERHEAD_BYTES + secrets.tls.certificate.len() as u64 * 3 / 4,
             signing_key: secrets.signing_key,
-            voter_probes: VoterProbes::new(base_urls.len()),
+            voter_probes: VoterProbes::new(config.coordinators.len()),
             disk_monitor: DiskMonitor::default(),
             collector: GarbageCollector::new(retention, memory.clone()),
             memory,
             pacer: pacer.handle.clone(),
             free_connections,
+            latest_config: latest_config.clone(),
             config,
             access,
-            surveyor,
+            surveyor: Surveyor::default(),
             library,
             metrics,
         });
         tasks.spawn(pacer.run());
-        for (replica_index, base_url) in base_urls.iter().enumerate() {
-            tasks.spawn(report_to_replica(
-                context.clone(),
-                origin_index as u8,
-                replica_index,
-                create_api_client(vec![base_url.clone()]),
-            ));
-        }
-        tasks.spawn(follow_catalog(context.clone(), create_api_client(base_urls)));
+        let (origin_index, token) = (origin_index as u8, secrets.token.clone());
+        let links = ClusterLinks { context: context.clone(), origin_index, token, coordinator_client, origin_client };
+        tasks.spawn(links.follow_configs());
         tasks.spawn(survey_store(context.clone(), read_mark(&data_directory)));
         tasks.spawn(store_marks(context.clone(), data_directory.clone()));
         tasks.spawn(monitor_disk(context.clone()));
-        tasks.spawn(copy_retained_clips(context.clone(), origin_client, peer_addresses));
         tasks.spawn(repair_store(context.clone()));
         tasks.spawn(prepare_clips(context.clone()));
         tasks.spawn(fetch::serve_fetches(context.clone(), fetch_listener, acceptor));
         let ((http_shutdown, shutdown_signal), mut http_task) = (oneshot::channel(), JoinSet::new());
-        let router = http::build_router(context, origin_index as u8, &secrets.token);
+        let router = http::build_router(context, origin_index, &secrets.token);
         http_task.spawn(serve_http(http_listener, router, drop, async { _ = shutdown_signal.await }));
-        Ok(Self { tasks, http_task, http_shutdown })
+        Ok(Self { latest_config, tasks, http_task, http_shutdown })
+    }
+
+    /// `config` must need no restart (see [`ClusterConfig::needs_restart`]), and must keep this origin's addresses.
+    pub fn apply_config(&self, config: Arc<ClusterConfig>) {
+        self.latest_config.send_replace(config);
     }
 
     /// Closes the phones' connections, so that they move to another origin at once, and drains HTTP requests.

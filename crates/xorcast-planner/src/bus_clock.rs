@@ -99,6 +99,11 @@ impl BusClock {
         }
     }
 
+    /// The estimate stays the same share of the configured rate, until samples correct it.
+    pub fn set_configured_rate(&mut self, mbit_s: f64) {
+        self.configured_bytes_per_s = to_bytes_per_second(mbit_s).max(1.0);
+    }
+
     pub fn bytes_per_s(&self) -> f64 {
         self.configured_bytes_per_s * self.speed
     }

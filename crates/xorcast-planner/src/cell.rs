@@ -69,6 +69,10 @@ impl Cell {
         }
     }
 
+    pub fn set_parameters(&mut self, parameters: &VenueParameters) {
+        (self.parameters, self.envelope) = (parameters.clone(), Envelope::new(parameters, self.has_bus));
+    }
+
     /// The envelope stays, because earlier requests need its reserves. Those without airtime add nothing to them.
     pub fn set_peering(&mut self, is_enabled: bool) {
         self.is_peering = is_enabled && self.has_bus;

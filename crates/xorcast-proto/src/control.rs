@@ -210,15 +210,6 @@ pub enum PhoneMessage {
         #[n(1)]
         pieces: PieceSet,
     },
-    /// Answers `ProbeOrigins`: for each origin, whether the phone has connected.
-    #[n(20)]
-    ReachedOrigins(#[n(0)] Vec<bool>),
-    /// Answers `Ping`.
-    #[n(21)]
-    Pong {
-        #[n(0)]
-        cell: CellId,
-    },
     /// To every replica after a suspension of the phone, to test the connection.
     #[n(40)]
     Echo {
@@ -356,15 +347,6 @@ pub enum CoordinatorMessage {
         #[n(1)]
         delay: Duration,
     },
-    /// The phone opens a connection to every origin's `fetch_address`, and answers after at most `timeout`.
-    #[n(24)]
-    ProbeOrigins {
-        #[n(0)]
-        timeout: Duration,
-    },
-    /// The phone answers with `Pong`. Unlike the answer to `Probe`, that causes no work for its cell.
-    #[n(25)]
-    Ping,
     /// Answers a `ReportRequests` whose time in the network can decide the match of a request. The phone repeats it
     /// with a `min_sent_at` that it derives from `sent_at`.
     #[n(26)]

@@ -1,10 +1,10 @@
-//! Runs an origin or a radio, and starts it again within the process when the cluster's configuration changes.
+//! Runs an origin or a radio, and starts it again within the process when a change of the configuration needs that.
 
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::oneshot;
+use tokio::sync::watch;
 use xorcast_net::{
     Claims, ClusterConfig, ClusterSampler, ConfigError, ServerId, ServerRole, Survey, Surveyor, step_clock,
     wait_for_restart_turn, wait_for_shutdown_signal,
@@ -14,6 +14,8 @@ use crate::api_command::block_on;
 
 /// An origin waits this long for the replicas' time before it starts with its own.
 const FIRST_SURVEY_TIMEOUT: Duration = Duration::from_millis(500);
+
+pub type ConfigUpdates = watch::Receiver<Arc<ClusterConfig>>;
 
 pub struct Server<'a> {
     pub role: ServerRole,
@@ -41,11 +43,12 @@ impl Server<'_> {
         file_config.check_server_addresses(&config, self.role, self.index).map(|()| config)
     }
 
-    /// Calls `serve` on another thread for each configuration. It must return after its receiver completes.
+    /// Calls `serve` on another thread for each start. It applies each configuration that its receiver gets, and
+    /// must return when that channel closes.
     pub fn run(
         &self,
         config: ClusterConfig,
-        serve: impl Fn(ClusterConfig, oneshot::Receiver<()>) -> anyhow::Result<()> + Send + Sync + 'static,
+        serve: impl Fn(ClusterConfig, ConfigUpdates) -> anyhow::Result<()> + Send + Sync + 'static,
     ) -> anyhow::Result<()> {
         let (serve, mut config) = (Arc::new(serve), Arc::new(config));
         block_on(async {
@@ -61,15 +64,15 @@ impl Server<'_> {
                     tracing::warn!(clock_step_s, "the clock differs from the replicas'; using their time");
                     step_clock(clock_step_s);
                 }
-                let ((stop_sender, stop_receiver), serve, server_config) =
-                    (oneshot::channel(), serve.clone(), config.clone());
-                let mut task = tokio::task::spawn_blocking(move || serve((*server_config).clone(), stop_receiver));
+                let ((updates, update_receiver), serve, server_config) =
+                    (watch::channel(config.clone()), serve.clone(), config.clone());
+                let mut task = tokio::task::spawn_blocking(move || serve((*server_config).clone(), update_receiver));
                 let stop = tokio::select! {
                     result = &mut task => return result?,
                     () = &mut shutdown => Ok(Stop::Exit),
-                    stop = self.follow_cluster(&config) => stop,
+                    stop = self.follow_cluster(&updates) => stop,
                 };
-                drop(stop_sender);
+                drop(updates);
                 task.await??;
                 let Stop::Restart { config: next, clock_step_s: next_step_s } = stop? else { return Ok(()) };
                 (config, clock_step_s) = (next, next_step_s);
@@ -77,10 +80,12 @@ impl Server<'_> {
         })?
     }
 
-    fn is_affected(&self, config: &ClusterConfig, next: &ClusterConfig) -> bool {
-        self.role != ServerRole::Radio
-            || next.radios != config.radios
-            || next.describe_differences(config, "").is_some()
+    fn needs_restart(&self, running: &ClusterConfig, next: &ClusterConfig) -> bool {
+        // An origin compares its remembered changes with the result of a merge only at its start.
+        let is_merge = running.settings_revision.is_some() || next.settings_revision.is_some();
+        running.needs_restart(next)
+            || (self.role == ServerRole::Radio && next.radios != running.radios)
+            || (self.role == ServerRole::Origin && is_merge)
     }
 
     /// An origin interprets the replicas' timestamps, so it takes their time if its own differs.
@@ -149,9 +154,10 @@ impl Server<'_> {
         config.check_server_addresses(next, self.role, self.index)
     }
 
-    async fn follow_cluster(&self, running: &Arc<ClusterConfig>) -> Result<Stop, ConfigError> {
-        let (server, mut target) = (ServerId { role: self.role, index: self.index }, running.clone());
+    async fn follow_cluster(&self, updates: &watch::Sender<Arc<ClusterConfig>>) -> Result<Stop, ConfigError> {
+        let (server, mut target) = (ServerId { role: self.role, index: self.index }, updates.borrow().clone());
         loop {
+            let running = &updates.borrow().clone();
             let change = tokio::select! {
                 result = wait_for_restart_turn(server, running, &target), if target.revision > running.revision => {
                     return result.map(|()| Stop::Restart { config: target.clone(), clock_step_s: 0.0 });
@@ -166,12 +172,14 @@ impl Server<'_> {
             if let Err(reason) = self.adopt_config(running, &target).await {
                 tracing::info!("{reason}");
                 return Ok(Stop::Exit);
+            } else if !self.needs_restart(running, &target) {
+                updates.send_replace(target.clone());
             }
         }
     }
 
     async fn wait_for_change(&self, config: &ClusterConfig) -> Result<Change, ConfigError> {
-        let (mut surveyor, mut latest) = (Surveyor::spawn(config, ServerRole::Coordinator)?, Arc::new(config.clone()));
+        let mut surveyor = Surveyor::spawn(config, ServerRole::Coordinator)?;
         loop {
             _ = surveyor.surveys.changed().await;
             let survey = surveyor.surveys.borrow().clone();
@@ -179,13 +187,8 @@ impl Server<'_> {
             if self.role != ServerRole::Radio {
                 survey.check_agreement(config)?;
             }
-            if let Some(next) = self.find_next_config(&survey, &latest) {
-                if self.is_affected(config, &next) {
-                    return Ok(Change::Config(next));
-                }
-                // A revision that needs no restart can still move a replica.
-                self.adopt_config(config, &next).await?;
-                (surveyor, latest) = (Surveyor::spawn(&next, ServerRole::Coordinator)?, next);
+            if let Some(next) = self.find_next_config(&survey, config) {
+                return Ok(Change::Config(next));
             } else if let Some(step_s) = self.find_clock_step(&survey) {
                 return Ok(Change::Clock { step_s });
             }

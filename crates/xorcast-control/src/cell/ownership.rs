@@ -280,7 +280,7 @@ impl Ownership {
     }
 
     /// Returns what the caller must do now. `phone_count` counts the cell's phones that are connected to this replica.
-    pub(super) fn poll_decision(&mut self, now: Timestamp, phone_count: usize) -> Option<Decision> {
+    pub(super) fn poll_decision(&mut self, now: Timestamp, phone_count: usize, is_live: bool) -> Option<Decision> {
         self.unanswered_request.take_if(|(_, received_at)| now - *received_at >= COMMIT_TIMEOUT);
         if let Some((phone, received_at)) = self.unanswered_request {
             self.record_planner_message(now, phone, phone_count);
@@ -314,7 +314,9 @@ impl Ownership {
         match self.view.peer_planner {
             Some(planner) if phone_count == 0 && planner.phone_count > 0 => None,
             Some(planner) if !planner.is_leaving && (phone_count == 0 || planner.phone_count > 0) => {
-                self.poll_move_back(now, planner)
+                // No replica can know whether every phone reaches it, so an even load alone justifies no move in a match.
+                let is_move_permitted = !is_live || self.view.is_overloaded || planner.phone_count == 0;
+                self.poll_move_back(now, planner, is_move_permitted)
             }
             _ if is_incomplete && now - self.peer_lost_at < INCOMPLETE_STANDBY_DELAY => None,
             _ => (now >= self.view_distrusted_until).then(|| self.claim_cell(now)),
@@ -356,7 +358,7 @@ impl Ownership {
         is_accepted
     }
 
-    fn poll_move_back(&mut self, now: Timestamp, planner: PlannerSummary) -> Option<Decision> {
+    fn poll_move_back(&mut self, now: Timestamp, planner: PlannerSummary, is_permitted: bool) -> Option<Decision> {
         self.probe.take_if(|probe| now >= probe.expires_at);
         self.confirmed_phones.take_if(|_| now >= self.confirmations_expire_at);
         if let Some(probe) = &self.probe {
@@ -366,7 +368,8 @@ impl Ownership {
             return (has_all_phones && probe.responders.len() as f64 >= required_count).then(|| self.claim_cell(now));
         }
         let waited = now - self.waiting_since;
-        if waited < self.hold_down.max(self.report_backoff)
+        if !is_permitted
+            || waited < self.hold_down.max(self.report_backoff)
             || (planner.has_open_requests && waited < self.busy_hold_down)
         {
             return None;

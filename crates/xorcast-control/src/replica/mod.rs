@@ -70,6 +70,10 @@ impl Replica {
     }
 
     /// Tells how many origins send [`ReplicaInput::OriginReport`]s. With 0, the default, every clip has an origin.
+    pub fn set_config(&mut self, config: Arc<ControlConfig>) {
+        self.config = config;
+    }
+
     pub fn set_origin_count(&mut self, origin_count: u8) {
         self.origin_monitor.origin_count = origin_count;
     }

@@ -44,6 +44,10 @@ pub struct AllocationJob {
 }
 
 impl AllocationJob {
+    pub fn set_parameters(&mut self, parameters: &VenueParameters) {
+        self.parameters.clone_from(parameters);
+    }
+
     pub(crate) fn compute_update(self) -> Box<AllocationUpdate> {
         let Self { parameters, clips, prematch_clips, frozen_layouts, base_revision, catalog_revision, .. } = self;
         let mut allocation = match &prematch_clips {

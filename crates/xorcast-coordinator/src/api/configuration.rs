@@ -11,8 +11,8 @@ use xorcast_api::{Phase, Problem};
 use xorcast_coding::VerifyingKey;
 use xorcast_control::{Command, CommandError, StoredConfig};
 use xorcast_net::{
-    ChangeCondition, ClusterConfig, ClusterSurvey, Dependency, NodeReport, RESTART_TIMEOUT, ROLLOUT_POLL_INTERVAL,
-    ServerRole, build_client_tls, find_untrusted_server,
+    ChangeCondition, ClusterConfig, ClusterSurvey, NodeReport, RESTART_TIMEOUT, ROLLOUT_POLL_INTERVAL, ServerRole,
+    build_client_tls, find_untrusted_server,
 };
 use xorcast_proto::{ContentId, Manifest, Signed};
 
@@ -20,10 +20,8 @@ use super::body::{BoundedList, MAX_LIST_LENGTH};
 use super::committer::Committer;
 use super::error::HttpError;
 use super::handler::{ContextState, JsonResult, fetch_survey, query_state, wait_for_commit};
-use super::origin_probe::find_unreached_origin;
 use super::origins::{create_unobserved_error, list_unobserved_origins};
 use super::radios::find_untrusted_radio;
-use super::replica_probe::find_unreached_replica;
 use crate::admission_pause::build_refusal_command;
 use crate::context::Context;
 use crate::deferred_merge::may_have_deferred_settings;
@@ -110,7 +108,7 @@ pub async fn set_config(
     committer.conditions.phase = Some(phase);
     let survey = fetch_stable_survey(&current).await?;
     check_lost_retirement(&survey, &next)?;
-    let mut needs_idle_cluster = match survey.find_change_condition(&current, &next, phase == Phase::Live) {
+    let needs_idle_cluster = match survey.plan_config_change(&current, &next, phase == Phase::Live) {
         ChangeCondition::None => false,
         ChangeCondition::NoOpenRequest => true,
         ChangeCondition::Wait(dependency) => return Err(HttpError::for_wait(dependency)),
@@ -123,22 +121,10 @@ pub async fn set_config(
         if current.trust.is_rotating() {
             require_observed_servers(&context, &survey)?;
         }
-        needs_idle_cluster |= current.trust.is_rotating() && check_previous_acceptances(&context, &survey)?;
         let first_unchecked_content = context.venue.read_state().get_next_content();
         committer.conditions.manifest_key = Some((first_unchecked_content, next.trust.origin_key));
         check_trust(context.clone(), &current, next.clone()).await?;
         check_origin_tokens(&survey, &next)?;
-    }
-    // After a failover, the restart of the only origin that phones reach waits for a time without open requests.
-    needs_idle_cluster |= current.describe_differences(&next, "").is_some()
-        && (survey.list_running_servers())
-            .any(|(server, _)| matches!(survey.find_missing_replacement(server), Some(Dependency::PhoneContact(_))));
-    if !needs_idle_cluster {
-        let origin = find_unreached_origin(&context, &survey, [&current, &next]).await;
-        match origin.or(find_unreached_replica(&context, &survey, [&current, &next], phase).await?) {
-            Some(server) if phase == Phase::Live => return Err(HttpError::for_wait(Dependency::PhoneContact(server))),
-            server => needs_idle_cluster = server.is_some(),
-        }
     }
     let config = StoredConfig { revision: next.revision, text: next.to_toml() };
     let command = Command::SetConfig { config, needs_allocation: next.venue != current.venue };
@@ -193,20 +179,6 @@ fn require_observed_servers(context: &Context, survey: &ClusterSurvey) -> Result
             Err(HttpError::for_unavailable_service(format!("replica {peer} is running, but its API does not answer")))
         }
         None => Ok(()),
-    }
-}
-
-/// A replica can have signed with the previous key until its last start, so the requests from before that must end
-/// first. Returns `true` if a replica is down, which leaves that time unknown.
-fn check_previous_acceptances(context: &Context, survey: &ClusterSurvey) -> Result<bool, HttpError> {
-    let start_times = survey.replicas.0.iter().map(|sample| Some(sample.as_ref().ok()?.report.started_at));
-    let Some(start_times) = start_times.collect::<Option<Vec<_>>>() else { return Ok(true) };
-    let last_deadline = start_times.into_iter().max().unwrap_or_default() + context.config.venue.get_deadline();
-    match context.venue.read_state().count_requests_due_by(last_deadline) {
-        0 => Ok(false),
-        count => Err(HttpError::for_wait(format_args!(
-            "the requests that were accepted with the previous keys to finish ({count} now)"
-        ))),
     }
 }
 

@@ -4,16 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::State;
-use serde::de::DeserializeOwned;
 use xorcast_control::VenueState;
-use xorcast_net::{Claims, ClusterConfig, ClusterSampler, ClusterSurvey, Scope, ServerRole, Token, build_https_client};
+use xorcast_net::{ClusterConfig, ClusterSampler, ClusterSurvey};
 
 use super::error::HttpError;
 use crate::context::Context;
 
 /// A request that needs a majority fails with status 503 after this time.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
-const PEER_TOKEN_LIFETIME: Duration = Duration::from_secs(60);
 
 pub type ContextState = State<Arc<Context>>;
 pub type JsonResult<T> = Result<axum::Json<T>, HttpError>;
@@ -25,20 +23,6 @@ pub async fn wait_for_commit<T>(commit: impl Future<Output = Option<T>>) -> Resu
 
 pub async fn fetch_survey(config: &ClusterConfig) -> Result<ClusterSurvey, HttpError> {
     Ok(ClusterSampler::new(config).map_err(HttpError::for_unavailable_service)?.fetch_survey().await)
-}
-
-/// Gets `path` from the replica `index` with an operator's token. Returns `None` after any failure.
-pub async fn fetch_from_peer<T: DeserializeOwned>(
-    context: &Context,
-    config: &ClusterConfig,
-    index: usize,
-    path: &str,
-    timeout: Duration,
-) -> Option<T> {
-    let token = Token::issue(Claims::new(Scope::Operator, PEER_TOKEN_LIFETIME), &context.secrets.token_key);
-    let client = build_https_client(config, ServerRole::Coordinator, Some(&token)).ok()?;
-    let response = client.get(config.coordinators[index].api_address.format_url(path)).timeout(timeout).send().await;
-    response.ok()?.error_for_status().ok()?.json().await.ok()
 }
 
 /// Runs a slow query on a copy of the state and on another thread, so that it delays neither commits nor requests.

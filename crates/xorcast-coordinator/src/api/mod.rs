@@ -11,10 +11,8 @@ mod error;
 mod exposition;
 mod handler;
 mod operations;
-mod origin_probe;
 mod origins;
 pub mod radios;
-mod replica_probe;
 mod requests;
 mod restoration;
 mod status;
@@ -91,8 +89,6 @@ fn build_router(context: Arc<Context>) -> Router {
         ("/v1/manifests", patch(configuration::replace_signatures), Operate, Linearizable),
         ("/v1/backup", get(operations::create_backup), Export, Linearizable),
         ("/v1/origin-policy", get(status::get_origin_policy), View, CaughtUp),
-        ("/v1/origin-probes/{moved_index}", get(origin_probe::get_unreached_index), Operate, CaughtUp),
-        ("/v1/phone-probes", get(replica_probe::get_probe_result), Operate, Any),
         ("/v1/origin-clips", get(origins::list_origin_clips), View, Linearizable),
         ("/v1/origin-reports", post(origins::record_origin_report), ServeOrigin, CaughtUp),
         (xorcast_api::CATALOG_RECORD_PATH, post(restoration::get_catalog_record), ServeOrigin, Any),

@@ -20,8 +20,7 @@ pub async fn list_revoked_ids(
     Json(context.venue.read_state().get_revoked_token_ids().iter().copied().collect())
 }
 
-/// Returns a radio whose next report has a certificate that `trust` does not accept. A report has no token, so it
-/// counts only from the radio's own host. Otherwise any client could prevent a retirement.
+/// Returns a radio whose next report has a certificate that `trust` does not accept.
 pub async fn find_untrusted_radio(context: &Context, config: &ClusterConfig, trust: &TrustAnchors) -> Option<ServerId> {
     if !config.trust.is_rotating() || config.radios.is_empty() {
         return None;
@@ -29,12 +28,12 @@ pub async fn find_untrusted_radio(context: &Context, config: &ClusterConfig, tru
     let mut reports = context.monitor.radio_reports.0.subscribe();
     let receive_untrusted_report = async {
         loop {
-            if let Ok((source, Some(RadioReport { radio_index, certificate }))) = reports.recv().await
-                && let Some(radio) = config.radios.get(radio_index)
-                && verify_certificate(trust, ServerRole::Radio, &certificate).is_err()
-                && is_address_of_host(source, &radio.address.host).await
+            if let Ok((_, Some(report))) = reports.recv().await
+                && report.radio_index < config.radios.len()
+                && verify_certificate(trust, ServerRole::Radio, &report.certificate).is_err()
+                && report.is_authentic(&config.trust)
             {
-                return ServerId { role: ServerRole::Radio, index: radio_index };
+                return ServerId { role: ServerRole::Radio, index: report.radio_index };
             }
         }
     };

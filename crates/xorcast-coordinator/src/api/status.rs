@@ -107,7 +107,7 @@ pub async fn get_cell_readiness(State(context): ContextState) -> JsonResult<xorc
     };
     query_state(context, move |context, state| {
         let _guard = guard;
-        state.get_readiness(&context.config.venue)
+        state.get_readiness(&context.get_parameters())
     })
     .await
 }

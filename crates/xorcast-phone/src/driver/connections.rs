@@ -7,13 +7,11 @@ use std::time::Duration;
 
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use xorcast_net::{
-    Address, Backoff, ConnectError, DatagramClient, MessageReader, MessageSender, ReceiveError, get_timestamp,
-};
-use xorcast_origin_client::{FetchClient, FetchEvent, probe_origins};
+use xorcast_net::{Address, Backoff, ConnectError, DatagramClient, MessageReader, ReceiveError, get_timestamp};
+use xorcast_origin_client::{FetchClient, FetchEvent};
 use xorcast_phone_core::OriginIndex;
 use xorcast_phone_core::placement::Placement;
-use xorcast_proto::{CellId, ConfigUpdate, CoordinatorMessage, OriginRequest, PhoneMessage, ReplicaIndex};
+use xorcast_proto::{CellId, ConfigUpdate, CoordinatorMessage, OriginRequest, ReplicaIndex};
 
 use super::configuration::Credentials;
 use super::replica_sender::ReplicaSender;
@@ -154,7 +152,7 @@ impl super::Driver {
                     });
                     let tester = ConnectionTester::default();
                     let error = tokio::select! {
-                        error = self.receive_replica_messages(replica, reader, &sender, &datagrams, &tester) => error,
+                        error = self.receive_replica_messages(replica, reader, &datagrams, &tester) => error,
                         () = sender.wait_until_closed() => ReceiveError::Closed,
                         attempt = tester.wait_for_replacement(&mut resumptions, &sender, connect_replacement) => {
                             replacement = Some(attempt);
@@ -247,11 +245,9 @@ impl super::Driver {
         &self,
         replica: ReplicaIndex,
         mut reader: MessageReader,
-        sender: &MessageSender,
         datagrams: &DatagramClient,
         tester: &ConnectionTester,
     ) -> ReceiveError {
-        let mut probes = JoinSet::new();
         loop {
             let message = match reader.take_buffered().transpose() {
                 Some(message) => message,
@@ -268,18 +264,6 @@ impl super::Driver {
                 Ok(CoordinatorMessage::Catalog(message)) => self.catalog.handle_message(replica, *message),
                 Ok(CoordinatorMessage::DatagramKey(key)) => datagrams.set_key(&key),
                 Ok(CoordinatorMessage::ConfigChanged(update)) => self.apply_config_update(replica, *update),
-                Ok(CoordinatorMessage::Ping) => {
-                    let cell = *self.cell.borrow();
-                    sender.send(&PhoneMessage::Pong { cell });
-                }
-                Ok(CoordinatorMessage::ProbeOrigins { timeout }) => {
-                    while probes.try_join_next().is_some() {}
-                    let (credentials, sender) = (self.get_credentials(), sender.clone());
-                    probes.spawn(async move {
-                        let is_reached = probe_origins(&credentials.cluster, credentials.token.clone(), timeout).await;
-                        sender.send(&PhoneMessage::ReachedOrigins(is_reached.unwrap_or_default()));
-                    });
-                }
                 Ok(message) if Placement::is_placement_message(&message) => {
                     if self.update_delivery(|delivery, _, _| delivery.is_stale_fill_command(replica, &message)) {
                         continue;

@@ -106,6 +106,12 @@ impl Planner {
         }
     }
 
+    /// Applies higher rates, and another forecast of requests. Any other change needs a new planner.
+    pub fn set_parameters(&mut self, parameters: &VenueParameters) {
+        self.cell.set_parameters(parameters);
+        self.clock.set_configured_rate(parameters.bus_mbit_s);
+    }
+
     /// Adds `phone` to the cell, or updates its consent and completed clips.
     pub fn update_phone(&mut self, now: Timestamp, view: &dyn PlacementView, phone: PhoneId, status: &PhoneStatus) {
         let slot = self.cell.phones.update_phone(now, phone, status);

@@ -111,12 +111,20 @@ impl BusServer {
         };
         let cells = cell_ids.clone().map(create_cell).collect();
         let acceptor = Acceptor::new(&config, &secrets.tls).map_err(io::Error::other)?;
-        let report = RadioReport { radio_index: options.index, certificate: secrets.tls.certificate.clone() };
+        let report = RadioReport::new(index, &secrets.tls).map_err(io::Error::other)?;
         let revocations = RevocationList::spawn(&config, report).map_err(io::Error::other)?;
         let command_log = open_log(command_log)?;
         let state =
             ServerState { config, acceptor, revocations, cell_ids, cells, command_log, phones: Mutex::default() };
         Ok(Self { listener, state: Arc::new(state) })
+    }
+
+    /// Returns a function that sets the rate of every bus, in Mbit/s.
+    pub fn create_rate_setter(&self) -> impl Fn(f64) + use<> {
+        let state = self.state.clone();
+        move |mbit_s| {
+            drop(state.handle_control_request(crate::bus_protocol::ControlRequest::SetRate { cell: None, mbit_s }))
+        }
     }
 
     /// Serves until `shutdown` completes. The logs are complete when it returns.

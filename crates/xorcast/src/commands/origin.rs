@@ -38,7 +38,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let config = server.load_config(&config_path)?;
     let secrets = OriginSecrets::load(&secrets.unwrap_or_else(|| SecretFile::Origin.get_path(&config_path)), &config)?;
     let claims = secrets.token.read_unverified_claims()?;
-    Server { claims: Some(claims), ..server }.run(config, move |config, stop_signal| {
+    Server { claims: Some(claims), ..server }.run(config, move |config, mut updates| {
         secrets.check_keys(&config)?;
         anyhow::ensure!(
             claims.outlasts_requests(&config.venue),
@@ -55,7 +55,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             })?;
             let addresses = &config.origins[index];
             tracing::info!(index, http = %addresses.http_address, fetch = %addresses.fetch_address, "the origin is listening");
-            _ = stop_signal.await;
+            while updates.changed().await.is_ok() {
+                origin.apply_config(updates.borrow_and_update().clone());
+            }
             origin.shut_down().await;
             Ok(())
         })

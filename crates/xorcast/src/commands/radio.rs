@@ -67,11 +67,19 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let options = BusServerOptions { index, seed, loss_burst_frames, frame_log, sender_log, traffic_log, command_log };
     let data_directory = data_directory.unwrap_or_else(|| config.with_file_name(format!("radio-{index}")));
     let server = Server { role: ServerRole::Radio, index, data_directory: &data_directory, claims: None };
-    server.run(server.load_config(&config)?, move |config, stop_signal| {
+    server.run(server.load_config(&config)?, move |config, mut updates| {
         build_runtime(&config, index, threads)?.block_on(async {
+            let mut mbit_s = config.venue.bus_mbit_s;
             let bus_server = BusServer::bind(config, &secrets, options.clone())?;
             tracing::info!(index, "the radio is listening");
-            bus_server.serve(async { _ = stop_signal.await }).await;
+            let set_rate = bus_server.create_rate_setter();
+            let follow_rate = async {
+                while updates.wait_for(|next| next.venue.bus_mbit_s != mbit_s).await.is_ok() {
+                    mbit_s = updates.borrow().venue.bus_mbit_s;
+                    set_rate(mbit_s);
+                }
+            };
+            bus_server.serve(follow_rate).await;
             Ok(())
         })
     })

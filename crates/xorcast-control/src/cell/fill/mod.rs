@@ -68,6 +68,10 @@ impl FillScheduler {
         }
     }
 
+    pub(super) fn set_parameters(&mut self, parameters: &VenueParameters) {
+        self.pacer.set_parameters(parameters);
+    }
+
     pub(super) fn remove_phone(&mut self, phone: PhoneId) {
         self.demands.0.remove(&phone);
         self.relays.remove_phone(phone);

@@ -73,6 +73,10 @@ impl Pacer {
         }
     }
 
+    pub fn set_parameters(&mut self, parameters: &VenueParameters) {
+        self.piece_airtime_s = Self::new(parameters).piece_airtime_s;
+    }
+
     /// Returns whether the frames of round `index` and of all earlier rounds have left the bus or expired.
     pub fn has_ended(&self, index: RoundIndex) -> bool {
         self.open_rounds.front().is_none_or(|round| round.index > index)

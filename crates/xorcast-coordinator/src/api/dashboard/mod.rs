@@ -53,7 +53,7 @@ pub async fn get_statistics(State(context): ContextState) -> Json<ReplicaStatist
 }
 
 pub async fn get_page(State(context): ContextState) -> Response {
-    let (status, parameters, monitor) = (build_status(&context), &context.config.venue, &context.monitor);
+    let (status, parameters, monitor) = (build_status(&context), &context.get_parameters(), &context.monitor);
     let query = get_placement_progress(State(context.clone()));
     let progress = monitor.placement.get_result(async { Some(query.await.ok()?.0) }).await;
     let readiness = if status.phase == Phase::Placement {
