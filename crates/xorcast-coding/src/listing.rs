@@ -1,7 +1,7 @@
 //! A listing of the catalog in hashed buckets, as the coordinator sends it and as phones store it.
 
 use bytes::Bytes;
-use xorcast_proto::wire::{decode_message, encode_message};
+use xorcast_proto::cbor::{decode_cbor, encode_cbor};
 use xorcast_proto::{LISTING_BUCKET_COUNT, ListedClip, ListingDigest};
 
 use crate::hash_bytes;
@@ -24,7 +24,7 @@ impl FromIterator<ListedClip> for Listing {
     fn from_iter<I: IntoIterator<Item = ListedClip>>(clips: I) -> Self {
         let mut buckets = vec![Vec::new(); LISTING_BUCKET_COUNT];
         clips.into_iter().for_each(|clip| buckets[find_bucket(&clip.clip_id)].push(clip));
-        let buckets: Vec<Bytes> = buckets.iter().map(|clips| encode_message(clips).into()).collect();
+        let buckets: Vec<Bytes> = buckets.iter().map(|clips| encode_cbor(clips).into()).collect();
         Self { digests: buckets.iter().map(|bucket| compute_digest(bucket)).collect(), buckets }
     }
 }
@@ -69,7 +69,7 @@ impl Listing {
 
 /// A bucket that does not decode counts as empty.
 fn decode_bucket(bucket: &[u8]) -> Vec<ListedClip> {
-    decode_message(bucket).unwrap_or_default()
+    decode_cbor(bucket).ok().flatten().unwrap_or_default()
 }
 
 fn find_bucket(clip_id: &str) -> usize {

@@ -39,7 +39,7 @@ fn parse_option<T: FromStr<Err: Display>>(name: &str, text: &str) -> Result<T, P
 }
 
 pub(crate) fn parse_cluster_config(text: &str) -> Result<ClusterConfig, PhoneError> {
-    ClusterConfig::parse(text)
+    ClusterConfig::parse_for_phone(text)
         .map_err(|error| PhoneError::InvalidOptions { detail: format!("cluster_config: {error}") })
 }
 

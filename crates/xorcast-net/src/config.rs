@@ -232,12 +232,12 @@ pub(crate) fn load_toml<T: DeserializeOwned>(
     parse_file(path, |text| parse_toml(text, validate))
 }
 
-fn parse_file<T>(path: &Path, parse: impl FnOnce(&str) -> Result<T, ConfigError>) -> Result<T, ConfigError> {
+pub(crate) fn parse_file<T>(path: &Path, parse: impl FnOnce(&str) -> Result<T, ConfigError>) -> Result<T, ConfigError> {
     let text = std::fs::read_to_string(path).map_err(ConfigError::from_io(path))?;
     parse(&text).map_err(|cause| ConfigError::File { path: path.to_owned(), cause: Box::new(cause) })
 }
 
-fn parse_toml<T: DeserializeOwned>(
+pub(crate) fn parse_toml<T: DeserializeOwned>(
     text: &str,
     validate: impl FnOnce(&T) -> Result<(), InvalidSetting>,
 ) -> Result<T, ConfigError> {

@@ -21,13 +21,13 @@ impl ClusterConfig {
 
     /// Returns the radios of the offer `text` if it declares this revision lost. A radio can run at either address.
     pub fn find_restored_radios(&self, text: &str) -> Option<Vec<RadioConfig>> {
-        let offered = text.starts_with(LOSS_PREFIX).then(|| Self::parse(text))?.ok()?;
+        let offered = text.starts_with(LOSS_PREFIX).then(|| Self::parse_for_phone(text))?.ok()?;
         (self.is_declared_lost(&offered, text) && self.check_fixed_settings(&offered).is_ok()).then_some(offered.radios)
     }
 
     /// Returns what a phone with this configuration runs after a replica has offered `text`.
     pub fn apply_offer(&self, text: &str) -> Result<Self, ConfigError> {
-        let mut offered = Self::parse(text)?;
+        let mut offered = Self::parse_for_phone(text)?;
         // A merge can still recover a quota that a restore has lost, but not the pieces that the phone would evict.
         if offered.get_settings_revision() <= self.get_settings_revision() {
             offered.venue.typical_quota_bytes = offered.venue.typical_quota_bytes.max(self.venue.typical_quota_bytes);

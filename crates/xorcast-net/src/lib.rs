@@ -17,6 +17,7 @@ mod http;
 mod http_server;
 mod init;
 mod live_change;
+mod phone_config;
 mod process;
 mod radio_report;
 mod record_log;

@@ -3,7 +3,7 @@
 //! ```no_run
 //! # use xorcast_phone::{CellId, ClusterConfig, Phone, PhoneOptions};
 //! # async fn run(config_text: &str, token: &str) -> Result<(), Box<dyn std::error::Error>> {
-//! let cluster = ClusterConfig::parse(config_text)?;
+//! let cluster = ClusterConfig::parse_for_phone(config_text)?;
 //! let options = PhoneOptions::new(cluster, token.into(), "xorcast-data".into(), CellId(7), 1_500_000_000);
 //! let phone = Phone::start(options).await?;
 //! phone.set_fill_allowed(true);

@@ -16,7 +16,7 @@ pub const LISTING_BUCKET_COUNT: usize = 64;
 /// The leading bytes of a hash.
 pub type ListingDigest = [u8; 8];
 
-/// Phones store this encoding.
+/// Phones store the CBOR that they have received. `serde` reads the catalogs that earlier releases have stored.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct ListedClip {
     #[n(0)]

@@ -11,6 +11,7 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use xorcast_coding::{Listing, format_hash, hash_bytes};
 use xorcast_proto::wire::decode_message;
@@ -22,7 +23,8 @@ use crate::storage::{DiskStorage, LISTING_FILE};
 
 const NEW_LISTING_FILE: &str = "catalog.new";
 const POSTER_DIRECTORY: &str = "posters";
-const FORMAT: RecordFormat = RecordFormat { name: "catalog", magic: *b"XCPL", version: 2 };
+const FORMAT: RecordFormat = RecordFormat { name: "catalog", magic: *b"XCPL", version: 3 };
+const FORMAT_2: RecordFormat = RecordFormat { version: 2, ..FORMAT };
 const FORMAT_1: RecordFormat = RecordFormat { version: 1, ..FORMAT };
 
 /// The posters' part of the quota.
@@ -172,9 +174,16 @@ impl CatalogStore {
     }
 }
 
+/// Returns `None` unless the file has `format`, in which the buckets are not in CBOR.
+fn read_postcard_clips<T: DeserializeOwned>(format: &RecordFormat, path: &Path) -> Option<impl Iterator<Item = T>> {
+    let buckets: Vec<(u8, Bytes)> = format.load_record(path).ok()??;
+    Some(buckets.into_iter().flat_map(|(_, bucket)| decode_message::<Vec<T>>(&bucket).unwrap_or_default()))
+}
+
 fn read_listing(path: &Path) -> io::Result<Listing> {
-    if let Ok(Some(buckets)) = FORMAT_1.load_record::<Vec<(u8, Bytes)>>(path) {
-        let clips = buckets.iter().flat_map(|(_, bucket)| decode_message::<Vec<_>>(bucket).unwrap_or_default());
+    if let Some(clips) = read_postcard_clips::<ListedClip>(&FORMAT_2, path) {
+        return Ok(clips.collect());
+    } else if let Some(clips) = read_postcard_clips(&FORMAT_1, path) {
         let convert_clip = |(clip_id, version, title, duration, poster, original, low_rendition)| ListedClip {
             clip_id,
             version,
@@ -238,7 +247,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn format_versions_are_pinned_and_version_1_is_converted() {
+    fn format_versions_are_pinned_and_earlier_ones_are_converted() {
         let file = ListedFile {
             content: ContentId(7),
             clip_hash: [1; 32],
@@ -258,14 +267,25 @@ mod tests {
             publication_index: 7,
         };
         let ListedClip { clip_id, version, title, duration, poster, original, low_rendition, .. } = clip.clone();
-        let old_bucket = encode_message(&vec![(clip_id, version, title, duration, poster, original, low_rendition)]);
+        let first_bucket = encode_message(&vec![(clip_id, version, title, duration, poster, original, low_rendition)]);
+        let second_bucket = encode_message(&vec![&clip]);
         let listing = Listing::from_iter([clip]);
-        let mut buckets = Vec::from_iter(listing.list_other_buckets(&[]));
-        buckets.iter_mut().max_by_key(|(_, bucket)| bucket.len()).unwrap().1 = old_bucket.into();
+        let encode_old_listing = |format: RecordFormat, old_bucket: Vec<u8>| {
+            let convert_bucket =
+                |(index, bucket): (u8, Bytes)| (index, if bucket.len() > 1 { old_bucket.clone() } else { vec![0] });
+            format.encode_record(&Vec::from_iter(listing.list_other_buckets(&[]).map(convert_bucket)))
+        };
         let file = tempfile::NamedTempFile::new().unwrap();
         for (bytes, expected_hash) in [
-            (FORMAT_1.encode_record(&buckets), "fbe38186712997b8631b5ed771c143a424e833242a24f0741a617c76cab144d9"),
-            (encode_listing(&listing), "15c624f1136305ad72b98f5286323521ecb06a122c648082a7e2c5167609643c"),
+            (
+                encode_old_listing(FORMAT_1, first_bucket),
+                "fbe38186712997b8631b5ed771c143a424e833242a24f0741a617c76cab144d9",
+            ),
+            (
+                encode_old_listing(FORMAT_2, second_bucket),
+                "15c624f1136305ad72b98f5286323521ecb06a122c648082a7e2c5167609643c",
+            ),
+            (encode_listing(&listing), "6a02ca0cd755798fc65eacc8428290f90bc308647412864f3c887ebaf5604b2e"),
         ] {
             fs::write(&file, &bytes).unwrap();
             assert_eq!(read_listing(file.path()).unwrap(), listing);

@@ -183,8 +183,8 @@ impl Interpreter<'_> {
                 }
             }
             Command::UpdateCredentials { cluster_config, token } => {
-                let cluster =
-                    ClusterConfig::parse(&cluster_config).map_err(|error| format!("cluster_config: {error}"))?;
+                let cluster = ClusterConfig::parse_for_phone(&cluster_config)
+                    .map_err(|error| format!("cluster_config: {error}"))?;
                 self.phone.update_credentials(cluster, token).map_err(|error| error.to_string())?;
             }
             Command::Prefetch { clip_id } => self.phone.prefetch_clip(&clip_id),

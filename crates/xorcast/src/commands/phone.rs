@@ -94,7 +94,7 @@ fn enable_heap_trimming(builder: &mut Builder) {
 }
 
 fn build_options(arguments: &Arguments) -> anyhow::Result<PhoneOptions> {
-    let cluster = ClusterConfig::load(&arguments.config)?;
+    let cluster = ClusterConfig::load_for_phone(&arguments.config)?;
     let token = match (&arguments.token_file, std::env::var(TOKEN_VARIABLE)) {
         (Some(path), _) => Token::load(path)?,
         (None, text) => text.with_context(|| format!("pass --token-file or set {TOKEN_VARIABLE}"))?.as_str().into(),
