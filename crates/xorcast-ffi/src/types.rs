@@ -70,6 +70,8 @@ pub struct Status {
     pub connected_replica_count: u32,
     /// Why a replica refused the latest connection attempt, such as an expired token.
     pub rejection: Option<String>,
+    /// While no replica is connected, why the latest attempt has failed, such as a name that does not resolve.
+    pub connection_fault: Option<String>,
     /// Absent without a radio link.
     pub radio_cell: Option<u32>,
     pub has_consent: bool,
@@ -92,6 +94,7 @@ impl From<xorcast_phone::Status> for Status {
         Self {
             connected_replica_count: status.connected_replica_count as u32,
             rejection: status.rejection.map(|rejection| rejection.to_string()),
+            connection_fault: status.connection_fault.map(|fault| fault.to_string()),
             radio_cell: status.radio_cell.map(|cell| cell.0),
             has_consent: status.has_consent,
             is_sharing: status.is_sharing,

@@ -175,6 +175,20 @@ impl ClusterConfig {
         addresses.unwrap_or_default()
     }
 
+    /// Waits for a first lookup of every replica's and origin's name, so that no later timeout has to cover one.
+    pub async fn resolve_server_names(&self) {
+        let addresses = [ServerRole::Coordinator, ServerRole::Origin].map(|role| self.list_http_addresses(role));
+        futures_util::future::join_all(addresses.concat().into_iter().map(Address::resolve_peers)).await;
+    }
+
+    /// Starts to resolve the names that a phone needs only later: those of the origins, and of other cells' servers.
+    pub fn prefetch_phone_names(&self) {
+        let origin_addresses = self.origins.iter().flat_map(|node| [&node.fetch_address, &node.http_address]);
+        let replica_addresses = self.coordinators.iter().map(|node| &node.phone_address);
+        let radio_addresses = self.radios.iter().map(|node| &node.address);
+        origin_addresses.chain(replica_addresses).chain(radio_addresses).for_each(Address::prefetch_name);
+    }
+
     /// Fails if `latest` gives the server other addresses. Its old process must not act under its index any more.
     pub fn check_server_addresses(&self, latest: &Self, role: ServerRole, index: usize) -> Result<(), ConfigError> {
         match latest.list_addresses(role, index) {

@@ -202,6 +202,7 @@ pub fn create_https_client_builder(
     Ok(reqwest::Client::builder()
         .tls_backend_preconfigured(build_client_tls(&config.trust, role, None)?)
         .https_only(true)
+        .dns_resolver(crate::resolver::HttpResolver)
         .no_proxy()
         .connect_timeout(HANDSHAKE_TIMEOUT)
         .pool_idle_timeout(crate::HTTP_HEADER_TIMEOUT / 2)

@@ -21,14 +21,13 @@ fn find_source_address(peer: SocketAddr) -> Option<IpAddr> {
 /// route. Connections from the previous address are then dead, which TCP takes many seconds to find. Returns if
 /// `server` is on loopback.
 pub async fn watch_route(server: &Address, handle_change: impl Fn()) {
-    let resolve_peers = async || tokio::net::lookup_host((server.host.as_str(), server.port)).await.map(Vec::from_iter);
-    let mut peers = resolve_peers().await.unwrap_or_default();
+    let mut peers = server.resolve_peers().await.unwrap_or_default();
     let find_source = |peers: &[SocketAddr]| peers.iter().copied().find_map(find_source_address);
     let mut source = find_source(&peers);
     while !peers.iter().any(|peer| peer.ip().is_loopback()) {
         tokio::time::sleep(ROUTE_POLL_INTERVAL).await;
         if source.is_none() {
-            peers = resolve_peers().await.unwrap_or(peers);
+            peers = server.resolve_peers().await.unwrap_or(peers);
         }
         let previous_source = std::mem::replace(&mut source, find_source(&peers));
         if source.is_some() && source != previous_source {

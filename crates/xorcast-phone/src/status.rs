@@ -1,6 +1,6 @@
 //! What a phone reports about itself.
 
-use xorcast_net::Rejection;
+use xorcast_net::{ConnectionFault, Rejection};
 use xorcast_phone_core::placement::FillProgress;
 use xorcast_proto::CellId;
 
@@ -11,6 +11,8 @@ pub struct Status {
     pub connected_replica_count: usize,
     /// Why a replica refused the latest connection attempt, such as an expired token.
     pub rejection: Option<Rejection>,
+    /// While no replica is connected, why the latest attempt has failed, unless it was rejected.
+    pub connection_fault: Option<ConnectionFault>,
     /// `None` without a radio link.
     pub radio_cell: Option<CellId>,
     pub has_consent: bool,

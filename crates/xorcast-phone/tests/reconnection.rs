@@ -55,6 +55,18 @@ async fn request_without_a_replica_ends_the_backoff() {
 }
 
 #[tokio::test]
+async fn status_names_the_fault_until_a_replica_is_connected() {
+    let directory = tempfile::tempdir().unwrap();
+    let (phone, setup, [listener, _unanswered_listener]) = start_phone(directory.path()).await;
+    let mut statuses = phone.watch_status();
+    let refusal = statuses.wait_for(|status| status.connection_fault == Some(xorcast_phone::ConnectionFault::Refused));
+    drop(timeout(TIMEOUT, refusal).await.expect("nothing listens on the port of replica 2"));
+    let acceptor = Acceptor::new(&setup.config, &setup.coordinator.tls).unwrap();
+    let _connection = acceptor.accept(listener.accept().await.unwrap().0, 1 << 20, Ok).await.unwrap();
+    assert_eq!(statuses.wait_for(|status| status.connected_replica_count == 1).await.unwrap().connection_fault, None);
+}
+
+#[tokio::test]
 async fn notice_of_a_restart_ends_the_backoff() {
     let directory = tempfile::tempdir().unwrap();
     let (_phone, setup, [listener, planner_listener]) = start_phone(directory.path()).await;

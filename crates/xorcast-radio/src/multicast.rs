@@ -123,6 +123,9 @@ impl Sockets {
         receiver.set_reuse_address(true)?;
         receiver.set_nonblocking(true)?;
         receiver.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
+        // Linux otherwise delivers the group from every interface on which any socket has joined it.
+        #[cfg(target_os = "linux")]
+        receiver.set_multicast_all_v4(false)?;
         receiver.join_multicast_v4(group.ip(), &interface)?;
         receiver.bind(&group.into())?;
         Ok(Self { receiver: UdpSocket::from_std(receiver.into())?, sender: UdpSocket::from_std(sender.into())? })

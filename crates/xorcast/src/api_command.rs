@@ -22,12 +22,17 @@ pub struct ApiArguments {
 }
 
 impl ApiArguments {
+    /// Also resolves the servers' names.
     pub fn load_credentials(&self) -> anyhow::Result<(ClusterConfig, Token)> {
         let config = ClusterConfig::load(&self.config)?;
         let default_paths =
             [SecretFile::OperatorToken, SecretFile::EditorToken].map(|file| file.get_path(&self.config));
         let default_path = default_paths.iter().find(|path| path.exists()).unwrap_or(&default_paths[0]);
-        Ok((config, Token::load(self.token_file.as_ref().unwrap_or(default_path))?))
+        let token = Token::load(self.token_file.as_ref().unwrap_or(default_path))?;
+        // The caller can be inside a runtime, which cannot start another on its thread.
+        std::thread::scope(|scope| scope.spawn(|| block_on(config.resolve_server_names())).join())
+            .expect("name resolution does not panic")?;
+        Ok((config, token))
     }
 
     /// Runs `call` with a client of the cluster.

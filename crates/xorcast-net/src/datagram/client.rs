@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard, OnceLock};
@@ -123,10 +123,9 @@ fn pop_due_datagram(queue: &mut DelayQueue) -> Option<Vec<u8>> {
     queue.pop_front_if(|(due_at, _)| *due_at <= get_timestamp()).map(|(_, datagram)| datagram)
 }
 
-/// Prefers IPv4, on which a server listens unless its host is an IPv6 address.
+/// Uses the address at which a TCP connection has just reached `server`.
 async fn connect_socket(server: &Address) -> io::Result<UdpSocket> {
-    let peers = tokio::net::lookup_host((server.host.as_str(), server.port)).await?;
-    let peer = peers.min_by_key(SocketAddr::is_ipv6).ok_or(io::ErrorKind::AddrNotAvailable)?;
+    let peer = server.resolve_peers().await.map_err(io::Error::other)?[0];
     let any_address: IpAddr = if peer.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
     let socket = UdpSocket::bind((any_address, 0)).await?;
     socket.connect(peer).await?;

@@ -84,6 +84,9 @@ fn bind_socket(address: SocketAddr) -> io::Result<(UdpSocket, std::net::UdpSocke
     let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
     // Some systems refuse a size above their limit, and keep their default.
     _ = (socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES), socket.set_send_buffer_size(SOCKET_BUFFER_BYTES));
+    if address.is_ipv6() {
+        socket.set_only_v6(false)?;
+    }
     socket.set_nonblocking(true)?;
     socket.bind(&address.into())?;
     Ok((UdpSocket::from_std(socket.try_clone()?.into())?, socket.into()))

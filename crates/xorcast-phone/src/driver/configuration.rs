@@ -22,6 +22,7 @@ pub(super) struct Credentials {
 impl Credentials {
     pub fn new(cluster: ClusterConfig, token: Token) -> Result<Arc<Self>, ConfigError> {
         let replica_connector = Connector::for_phone(&cluster, ServerRole::Coordinator, token.clone())?;
+        cluster.prefetch_phone_names();
         Ok(Arc::new(Self { cluster, token, replica_connector }))
     }
 }

@@ -132,6 +132,8 @@ impl super::Driver {
             match result {
                 Ok((reader, writer)) => {
                     backoff.record_connection(get_timestamp());
+                    // The phone can have been offline at its start, and each network has its own name servers.
+                    credentials.cluster.prefetch_phone_names();
                     let sender = writer.spawn_sender(MAX_MESSAGE_BYTES);
                     let datagrams = Arc::new(DatagramClient::new(self.get_credentials().cluster.get_emulated_rtt()));
                     self.set_replica_sender(
@@ -170,7 +172,7 @@ impl super::Driver {
                 }
                 Err(ConnectError::Rejected(rejection)) => self.handle_rejection(replica, &credentials.token, rejection),
                 Err(error) => {
-                    tracing::debug!(%replica, %error, "cannot connect to a replica");
+                    self.record_connection_error(replica, &error);
                     is_unreachable = true;
                 }
             }
@@ -181,6 +183,15 @@ impl super::Driver {
                 _ = resumptions.changed() => {}
             }
         }
+    }
+
+    fn record_connection_error(&self, replica: ReplicaIndex, error: &ConnectError) {
+        tracing::debug!(%replica, %error, "cannot connect to a replica");
+        self.update_status(|status| {
+            if status.connected_replica_count == 0 && status.connection_fault.replace(error.get_fault()).is_none() {
+                tracing::warn!(%replica, %error, "no replica is connected");
+            }
+        });
     }
 
     /// An idle phone learns that a replica has closed its connection only when it sends a packet.
@@ -237,6 +248,7 @@ impl super::Driver {
         self.update_placement(|placement, _| placement.set_replica_connected(replica, is_connected));
         let state = self.delivery.lock();
         self.update_status(|status| {
+            status.connection_fault = None;
             (status.connected_replica_count, status.rejection) = (state.replicas.len(), state.find_revocation())
         });
     }

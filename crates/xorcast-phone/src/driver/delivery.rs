@@ -221,7 +221,9 @@ impl Driver {
         }
         state.revoking_replicas.remove(&replica);
         state.revoking_replicas.extend((rejection == REVOCATION).then_some(replica));
-        self.update_status(|status| status.rejection = state.find_revocation().or(Some(rejection)));
+        self.update_status(|status| {
+            (status.rejection, status.connection_fault) = (state.find_revocation().or(Some(rejection)), None)
+        });
         drop(state);
         self.fail_requests_if_rejected();
     }
