@@ -22,9 +22,6 @@ The testers' scripts that these files mention are not in the repository.
 - [An idle phone without a radio link can miss catalog changes for a minute](bugs/idle-phone-without-radio-misses-catalog.md)
 - [A clip whose only origin is down cannot be replaced by a smaller piped file](bugs/lost-clip-not-replaceable.md)
 - [Two full fault tests with mass crashes fail on four cores](bugs/mass-crash-delays-refusals.md)
-- [A cell moved back to a replica that a few phones could not reach](bugs/move-back-strands-phones.md)
-- [A move stops the only replica of suspended phones](bugs/move-ignores-paused-phones.md)
-- [A move relies on an origin that phones have not tried](bugs/move-trusts-untried-origin.md)
 - [A seek in an MPEG-TS clip with open groups of pictures hangs](bugs/open-gop-seek-hangs.md)
 - [A phone whose opt-out is still in the network gets orders](bugs/order-after-opt-out.md)
 - [An outdated origin that returns during a match stops a radio that has moved since](bugs/outdated-origin-stops-moved-radio.md)
@@ -40,7 +37,6 @@ The testers' scripts that these files mention are not in the repository.
 - [After a restore, clips keep the layouts of a lost catalog](bugs/restore-adopts-layouts-of-lost-catalog.md)
 - [A restore during a partly installed rotation forms no cluster](bugs/restore-during-rotation.md)
 - [`status` does not name the posters, titles and other writes that a restore undoes](bugs/restore-undoes-unnamed-writes.md)
-- [`keys retire` missed a radio that only phones can reach](bugs/retirement-misses-unreachable-radio.md)
 - [After a reboot of all replicas on earlier disk images, the old state is served while the origins are down](bugs/rollback-without-origins.md)
 - [A rotation renews the tokens of a revoked issuer](bugs/rotation-renews-leaked-tokens.md)
 - [A sharer that is suspended for under 5 s can transmit after `peering off`](bugs/short-suspension-outlasts-peering.md)
@@ -196,11 +192,14 @@ The testers' scripts that these files mention are not in the repository.
 - [A sharer that evicts over 64 files within one deadline deletes some early](bugs/many-evictions-delete-early.md)
 - [A merge during a match stops a radio that only phones can reach](bugs/merge-stops-radio-behind-firewall.md)
 - [A part with a misspelled `batch_id` was committed at once](bugs/misspelled-batch-id.md)
+- [A cell moved back to a replica that a few phones could not reach](bugs/move-back-strands-phones.md)
 - [Shortly after a partition, a move stops the only replica that phones reach](bugs/move-counts-dead-connections.md)
 - [A move stops the only replica of half of a cell](bugs/move-ignores-half-of-a-cell.md)
+- [A move stops the only replica of suspended phones](bugs/move-ignores-paused-phones.md)
 - [A move stopped the last origin, which one replica could not reach](bugs/move-of-unreached-server.md)
 - [A move stopped the only replica that phones reached](bugs/move-stops-only-reachable-replica.md)
 - [A move stopped the only origin that phones reached](bugs/move-stops-reached-origin.md)
+- [A move relies on an origin that phones have not tried](bugs/move-trusts-untried-origin.md)
 - [A move ended the majority while one link between replicas was down](bugs/move-with-missing-link.md)
 - [Movers were late if only their old cell had completed copies](bugs/mover-leaves-completed-copies.md)
 - [A requester of a new clip that changed its cell waited for a saturated origin](bugs/mover-waits-for-saturated-origin.md)
@@ -328,6 +327,7 @@ The testers' scripts that these files mention are not in the repository.
 - [`keys retire` invalidated the token of an origin that had not reached the replica](bugs/retire-misses-silent-origin.md)
 - [A retired key still got acceptances renewed](bugs/retired-key-renews.md)
 - [Repeating a lost `keys retire` discarded deferred settings](bugs/retirement-discards-deferred-settings.md)
+- [`keys retire` missed a radio that only phones can reach](bugs/retirement-misses-unreachable-radio.md)
 - [A request failed with an invalid manifest signature during `keys retire`](bugs/retirement-overtakes-acceptance.md)
 - [A report that TCP retransmits after `phase placement` counts in the next match](bugs/retransmitted-report-in-next-match.md)
 - [Each retry of a slow write added another copy of it to the log](bugs/retry-copies-write.md)

@@ -1,6 +1,6 @@
 # A cell moved back to a replica that a few phones could not reach
 
-State: open
+State: fixed
 
 An independent model tester (core) cut two of 30 phones off from replica 0 only. The first request of one caused a takeover. Then 8 of its 12 requests were refused as `Unavailable`.
 
@@ -23,3 +23,5 @@ Requiring every phone after each restart would let suspended phones keep all cel
 
 The rule also compares counts, not phones. An independent model tester (phones) cut one of 30 phones off from replica 0 and another from replica 1. Each replica then had 29, so the cell moved back, and 5 of the first phone's 12 requests were refused.
 Heartbeats would have to name the reporters, which changes the protocol and was not tried. `reporter_keeps_a_planner_when_another_phone_does_not_reach_the_standby` shows it, and is marked as expected to fail.
+
+**Final fix.** In `live`, a cell [moves back only from an overloaded replica](../moves.md). Both tests now run in that phase, and pass. Outside a match, and after a move from an overloaded replica, the two cases remain; the manual states that limit.

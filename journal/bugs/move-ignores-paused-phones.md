@@ -1,6 +1,6 @@
 # A move stops the only replica of suspended phones
 
-State: open
+State: fixed
 
 An independent model tester (delivery) found it on real processes. With `replicas_per_phone = 2`, all 8 phones of a cell were cut from replica 0, and were suspended for 6 s. `config move replica 1` committed in `live`, and their later requests were refused.
 
@@ -22,3 +22,5 @@ An independent model tester (delivery) found it on real processes. With `replica
 A suspended phone cannot show which replicas it would reach. Waiting for each one [blocked moves](suspended-phones-block-move.md) without any partition.
 
 **Tests.** `only_replica_of_a_suspended_cell_does_not_move` (system) failed without the fix, and `silent_phones_delay_a_move_until_the_timeout_unless_their_cell_answers_a_replacement` (coordinator) covers the conditions. `only_replica_of_a_suspended_idle_phone_does_not_move` and `dead_connections_of_suspended_phones_permit_no_move` (coordinator) are expected to fail.
+
+**Final fix.** The pings and the tests above are gone. A running replica [moves only outside a match, without open requests](../moves.md). `running_server_does_not_move_during_a_match` (system) has a suspended phone that reaches only the moved replica.

@@ -1,6 +1,6 @@
 # A move relies on an origin that phones have not tried
 
-State: open
+State: fixed
 
 A model developer derived this from [the fix for a known partition](move-stops-reached-origin.md).
 
@@ -21,3 +21,5 @@ The restarts that follow a move trust the moved origin's new address.
 
 **Tests.** The system test `origin_does_not_move_until_phones_reach_its_untried_replacement` failed without the fix.
 `origin_that_no_phone_has_tried_since_its_start_is_no_replacement` (xorcast-net), in which no phone answers, is expected to fail.
+
+**Final fix.** The probe and the tests above are gone. A running origin [moves or restarts only outside a match, without open requests](../moves.md), and follows a higher cap and the moves of other servers without a restart. The tests are `running_server_does_not_move_during_a_match` and `rates_rise_without_a_restart_while_a_request_is_open` (system).

@@ -1,6 +1,6 @@
 # `keys retire` missed a radio that only phones can reach
 
-State: open
+State: fixed
 
 An independent model tester (operator) let the radio's port admit only phones, installed new keys everywhere else, and retired the previous ones in a
 match. The command succeeded, and all 16 phones lost their radio. Without tolerances, accepted requests took up to 27.4 s. 0.3.0 has the bug too.
@@ -25,4 +25,10 @@ or if they do not reach the replica that handles the command.
 ## Test
 
 `keys_are_not_retired_while_an_unreachable_radio_has_the_previous_ones` in `xorcast/tests/system/operations/trust_changes.rs`
-shows the fixed case. `keys_are_not_retired_while_an_unreachable_radio_reports_from_another_address` is expected to fail; its fix needs a credential for radios.
+shows the fixed case.
+
+## Final fix
+
+A radio now [signs its report](../moves.md) with its certificate's key, so the source address does not matter, and
+`keys_are_not_retired_while_an_unreachable_radio_reports_from_another_address` passes. `keys retire` is refused in `live`, and waits until no request is open.
+A radio that cannot reach the replica that handles the command is still missed, but that makes no accepted request late.
