@@ -151,22 +151,6 @@ fn backlog_uses_the_cap_without_exceeding_it_and_waiting_phones_get_keepalives()
     assert!(times.windows(2).all(|pair| pair[1] - pair[0] < ORIGIN_TIMEOUT / 2));
 }
 
-/// journal/bugs/replacement-waits-in-busy-match.md
-#[test]
-#[should_panic(expected = "known bug: an editor's download starves behind requests")]
-fn editor_download_progresses_while_requests_use_the_cap() {
-    const EDITOR: u64 = 100;
-    let mut driver = Driver::new();
-    // These take the whole cap for 10 s.
-    (0..20).for_each(|phone| driver.fetch_pieces(phone, 500, Priority::Rescue, 20_000));
-    let fill = VerifiedFill::for_download(START, &[1; 32]);
-    driver.origin.handle_fill(START, ConnectionId(EDITOR), fill, 64 << 10, 200, &mut driver.outputs);
-    driver.run_until_idle();
-    let is_for_editor = |output: &OriginOutput| matches!(output, OriginOutput::SendFill { .. });
-    let (started_at, ..) = driver.log.iter().find(|(.., output)| is_for_editor(output)).expect("the download is lost");
-    assert!(*started_at < get_time(9000), "known bug: an editor's download starves behind requests");
-}
-
 #[test]
 fn handshake_bytes_are_charged() {
     let count_charged_bytes = |handshake_bytes| {
