@@ -43,9 +43,11 @@ fn complete_avi_is_opaque_with_any_trailer() {
     let mut with_header_in_size = create_avi(true);
     let size_bytes = with_header_in_size.len() as u32;
     with_header_in_size[4..8].copy_from_slice(&size_bytes.to_le_bytes());
-    for bytes in [create_avi(true), create_avi(false), create_open_dml_avi(), with_header_in_size] {
+    let files = [create_avi(true), create_avi(false), create_open_dml_avi(), with_header_in_size];
+    for (bytes, has_proven_end) in files.into_iter().zip([true, false, true, true]) {
         for trailer in [&b""[..], b"\n", b"2027-01-09 camera 4", &[0; 20_000], &[0xff; 100]] {
-            assert_eq!(probe_bytes(&[&bytes, trailer].concat()).unwrap(), MediaType::Opaque.into());
+            let media = probe_bytes(&[&bytes, trailer].concat()).unwrap();
+            assert_eq!(media, Media { has_proven_end, ..MediaType::Opaque.into() });
         }
     }
 }

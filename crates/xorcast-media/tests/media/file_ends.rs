@@ -87,34 +87,33 @@ fn zeros_in_place_of_the_samples_of_a_cmaf_segment_are_damage() {
 }
 
 #[test]
-fn cut_matroska_file_without_a_segment_size_has_an_unconfirmed_end_and_its_real_duration() {
+fn cut_matroska_file_without_a_segment_size_has_no_proven_end_and_its_real_duration() {
     for options in ["-live 1", "-t 4 -seekable 0"] {
         let bytes = create_video("a.mkv", options);
         let probe_end = |bytes: &[u8]| {
             let media = probe_bytes(bytes).unwrap();
-            (media.has_unconfirmed_end, media.playback.unwrap().duration.as_secs_f64().round())
+            (media.has_proven_end, media.playback.unwrap().duration.as_secs_f64().round())
         };
         assert_eq!(probe_end(&bytes), (false, 4.0), "{options}");
-        assert_eq!(probe_end(&bytes[..bytes.len() / 2]), (true, 2.0), "{options}");
-        assert_eq!(probe_end(&zero_second_half(bytes.clone())), (true, 2.0), "{options}");
-        // Only the stated duration shows a cut between two clusters.
+        assert_eq!(probe_end(&bytes[..bytes.len() / 2]), (false, 2.0), "{options}");
+        assert_eq!(probe_end(&zero_second_half(bytes.clone())), (false, 2.0), "{options}");
         let mut cluster_offsets = (0..bytes.len()).filter(|&offset| bytes[offset..].starts_with(b"\x1f\x43\xb6\x75"));
-        assert_eq!(probe_end(&bytes[..cluster_offsets.nth(2).unwrap()]), (options != "-live 1", 2.0), "{options}");
+        assert_eq!(probe_end(&bytes[..cluster_offsets.nth(2).unwrap()]), (false, 2.0), "{options}");
     }
 }
 
 #[test]
-fn transport_stream_that_is_cut_between_packets_has_an_unconfirmed_end_or_no_samples() {
+fn transport_stream_that_is_cut_between_packets_has_no_proven_end() {
     for (name, packet_bytes) in [("a.ts", 188), ("a.m2ts", 192)] {
         let bytes = create_video(name, "-crf 5");
         let probe_end = |packet_count: usize| {
             let media = probe_bytes(&bytes[..packet_count * packet_bytes]).unwrap();
-            (media.has_unconfirmed_end, media.has_no_samples)
+            (media.has_proven_end, media.has_no_samples)
         };
         let starts_frame = |packet: &[u8]| packet.windows(4).any(|code| code == [0, 0, 1, 0xe0]);
         let last_frame_index = bytes.chunks(packet_bytes).rposition(starts_frame).unwrap();
         assert_eq!(probe_end(bytes.len() / packet_bytes), (false, false), "{name}");
-        assert_eq!(probe_end(last_frame_index + 1), (true, false), "{name}");
+        assert_eq!(probe_end(last_frame_index + 1), (false, false), "{name}");
         assert!(probe_end(5).1, "{name}");
     }
 }
@@ -132,49 +131,6 @@ fn is_video_packet(packet: &[u8]) -> bool {
     (packet[1] & 0x1f, packet[2]) == (1, 0)
 }
 
-/// Replaces the stuffing of the last video packet with zeros after the frame, which the codec permits.
-fn fill_last_video_packet(mut bytes: Vec<u8>) -> Vec<u8> {
-    let packet = bytes.chunks_mut(188).rfind(|packet| is_video_packet(packet)).unwrap();
-    let field_bytes = if packet[3] & 0x20 == 0 { 0 } else { usize::from(packet[4]) + 1 };
-    packet[3] &= !0x20;
-    packet[4..][..field_bytes].fill(0);
-    packet[4..].rotate_left(field_bytes);
-    let offset = bytes.windows(4).rposition(|code| code == [0, 0, 1, 0xe0]).unwrap() + 4;
-    let pes_bytes = u16::from_be_bytes([bytes[offset], bytes[offset + 1]]);
-    if pes_bytes != 0 {
-        bytes[offset..][..2].copy_from_slice(&(pes_bytes + field_bytes as u16).to_be_bytes());
-    }
-    bytes
-}
-
-#[test]
-fn pes_length_or_later_audio_confirms_a_frame_that_fills_its_last_packet() {
-    for options in ["-omit_video_pes_length 0", AUDIO_INPUT] {
-        let bytes = fill_last_video_packet(encode_file("a.ts", options));
-        assert!(!probe_bytes(&bytes).unwrap().has_unconfirmed_end, "{options}");
-        let last_index = bytes.chunks(188).rposition(is_video_packet).unwrap();
-        assert!(probe_bytes(&bytes[..last_index * 188]).unwrap().has_unconfirmed_end, "{options}");
-    }
-}
-
-#[test]
-fn later_audio_confirms_no_frame_if_the_multiplexer_interleaves_packets() {
-    let bytes = encode_file("a.ts", AUDIO_INPUT);
-    // Delaying the video by one packet moves each frame's last packet behind the audio that followed it.
-    let mut delayed_packet = None;
-    let packets = bytes.chunks(188);
-    let packets = packets
-        .filter_map(|packet| if is_video_packet(packet) { delayed_packet.replace(packet) } else { Some(packet) });
-    assert!(probe_bytes(&Vec::from_iter(packets).concat()).unwrap().has_unconfirmed_end);
-}
-
-#[test]
-#[should_panic(expected = "known bug: a complete transport stream counts as truncated")]
-fn silent_video_without_pes_lengths_is_complete_if_it_fills_its_last_packet() {
-    let media = probe_bytes(&fill_last_video_packet(encode_file("a.ts", ""))).unwrap();
-    assert!(!media.has_unconfirmed_end, "known bug: a complete transport stream counts as truncated");
-}
-
 #[test]
 fn transport_stream_with_one_picture_and_audio_has_samples() {
     let media = probe_bytes(&encode_file("a.ts", &format!("{AUDIO_INPUT} -vf trim=end_frame=1 -vsync vfr"))).unwrap();
@@ -189,22 +145,23 @@ fn extended_stream_id_can_be_video_or_audio() {
 }
 
 #[test]
-fn long_last_frame_of_a_matroska_file_is_no_truncation() {
+fn long_last_frame_of_a_piped_matroska_file_counts_for_its_duration() {
     let bytes = encode_file("a.mkv", "-vf fps=0.5 -t 4 -g 1 -seekable 0 -cluster_time_limit 1");
-    let media = probe_bytes(&bytes).unwrap();
-    assert_eq!((media.has_unconfirmed_end, media.playback.unwrap().duration), (false, Duration::from_secs(4)));
     let last_cluster_offset = bytes.windows(4).rposition(|id| id == b"\x1f\x43\xb6\x75").unwrap();
-    assert!(probe_bytes(&bytes[..last_cluster_offset]).unwrap().has_unconfirmed_end);
+    assert_eq!([&bytes, &bytes[..last_cluster_offset]].map(measure_duration_s), [4.0, 2.0]);
+}
+
+/// Rounds to 0.1 s.
+fn measure_duration_s(bytes: &[u8]) -> f64 {
+    (10.0 * probe_bytes(bytes).unwrap().playback.unwrap().duration.as_secs_f64()).round() / 10.0
 }
 
 #[test]
-#[should_panic(expected = "known bug: a complete piped recut counts as truncated")]
-fn piped_matroska_recut_that_states_the_duration_of_its_input_is_complete() {
+fn piped_matroska_recut_that_states_the_duration_of_its_input_has_that_of_its_frames() {
     let directory = tempfile::tempdir().unwrap();
     std::fs::write(directory.path().join("a.mkv"), create_video("a.mkv", "")).unwrap();
     run_program("ffmpeg", directory.path(), "-i a.mkv -ss 2 -seekable 0 recut.mkv");
-    let media = probe_bytes(&std::fs::read(directory.path().join("recut.mkv")).unwrap()).unwrap();
-    assert!(!media.has_unconfirmed_end, "known bug: a complete piped recut counts as truncated");
+    assert_eq!(measure_duration_s(&std::fs::read(directory.path().join("recut.mkv")).unwrap()), 2.0);
 }
 
 /// No check can accept the complete file and refuse the cut one. Neither is a prefix of the version that it replaces.
@@ -223,7 +180,7 @@ fn piped_webm_recut_has_the_same_bytes_as_an_export_that_was_cut_between_cluster
             .map(|(input, name)| export_video(&format!("-i {input} -c:v libvpx -g 25 -seekable 0"), name));
     assert!(export.strip_prefix(&recut[..]).is_some_and(|rest| rest.starts_with(b"\x1f\x43\xb6\x75")));
     assert!(!published.starts_with(&recut));
-    assert!(probe_bytes(&export[..recut.len()]).unwrap().has_unconfirmed_end);
+    assert!(!probe_bytes(&export[..recut.len()]).unwrap().has_proven_end);
 }
 
 /// No check can accept the complete file and refuse the cut one (journal/bugs/cut-matroska-without-duration.md).
@@ -233,7 +190,7 @@ fn complete_webm_without_a_duration_has_the_same_bytes_as_a_longer_one_that_was_
         encode_file("a.webm", &format!("-vf trim=end={end_s} -c:v libvpx -g 25 -threads 1 -bitexact -live 1"))
     });
     assert!(long.strip_prefix(&short[..]).is_some_and(|rest| rest.starts_with(b"\x1f\x43\xb6\x75")));
-    assert!(probe_bytes(&short).unwrap().has_unstated_length);
+    assert!(!probe_bytes(&short).unwrap().has_proven_end);
 }
 
 /// Asserts that `bytes`, at most the first half of a Matroska file of 4 s, have the duration of their frames.
@@ -241,14 +198,14 @@ fn assert_matroska_is_truncated(bytes: &[u8]) {
     let media = probe_bytes(bytes).unwrap();
     let duration = media.playback.unwrap().duration;
     assert!(duration < Duration::from_secs(3), "the duration is {duration:?}");
-    assert!(media.has_unconfirmed_end);
+    assert!(!media.has_proven_end);
 }
 
 #[test]
 fn long_frame_of_another_track_hides_no_truncation_of_a_matroska_file() {
     let picture = "-f lavfi -i color=d=4:r=0.25:s=16x16 -map 0 -map 1";
     let bytes = encode_file("a.mkv", &format!("{picture} -g 25 -t 4 -seekable 0"));
-    assert!(!probe_bytes(&bytes).unwrap().has_unconfirmed_end);
+    assert_eq!(measure_duration_s(&bytes), 4.0);
     assert_matroska_is_truncated(&bytes[..bytes.len() / 2]);
     let cluster_offset = bytes[..bytes.len() / 2].windows(4).rposition(|id| id == b"\x1f\x43\xb6\x75").unwrap();
     assert_matroska_is_truncated(&bytes[..cluster_offset]);
@@ -260,7 +217,7 @@ fn long_caption_hides_no_truncation_of_a_matroska_file() {
     std::fs::write(directory.path().join("a.srt"), "1\n00:00:01,000 --> 00:00:04,000\nCAPTION\n").unwrap();
     run_program("ffmpeg", directory.path(), "-f lavfi -i testsrc2=d=4:s=160x90 -i a.srt -t 4 -seekable 0 a.mkv");
     let bytes = std::fs::read(directory.path().join("a.mkv")).unwrap();
-    assert!(!probe_bytes(&bytes).unwrap().has_unconfirmed_end);
+    assert_eq!(measure_duration_s(&bytes), 4.0);
     // The caption and its duration have 11 bytes, so the file ends within the next frame.
     let caption_offset = bytes.windows(7).position(|text| text == b"CAPTION").unwrap();
     assert_matroska_is_truncated(&bytes[..caption_offset + 20]);
@@ -312,13 +269,44 @@ fn gap_of_all_streams_that_is_shorter_than_their_skew_is_a_discontinuity() {
     assert_eq!(list_restart_offsets(&recordings.concat()).len(), 1);
 }
 
-/// journal/bugs/long-caption-looks-truncated.md
 #[test]
-fn piped_matroska_file_whose_caption_outlasts_the_video_is_complete() {
+fn subtitles_that_outlast_the_video_do_not_change_its_duration() {
     let directory = tempfile::tempdir().unwrap();
-    std::fs::write(directory.path().join("a.srt"), "1\n00:00:03,000 --> 00:00:06,000\nCAPTION\n").unwrap();
-    run_program("ffmpeg", directory.path(), "-f lavfi -i testsrc2=d=4:s=160x90 -i a.srt a.mkv");
-    run_program("ffmpeg", directory.path(), "-i a.mkv -map 0 -c copy -seekable 0 piped.mkv");
-    let media = probe_bytes(&std::fs::read(directory.path().join("piped.mkv")).unwrap()).unwrap();
-    assert!(!media.has_unconfirmed_end, "known bug: a caption that outlasts the video counts as a truncation");
+    let text = "1\n00:00:03,000 --> 00:00:06,000\nFIRST\n\n2\n00:00:07,000 --> 00:00:09,000\nSECOND\n";
+    std::fs::write(directory.path().join("a.srt"), text).unwrap();
+    for options in ["a.mkv", "-seekable 0 piped.mkv", "-c:s mov_text a.mp4", "-c:s mov_text -movflags empty_moov b.mp4"]
+    {
+        run_program("ffmpeg", directory.path(), &format!("-f lavfi -i testsrc2=d=4:s=160x90 -i a.srt {options}"));
+        let bytes = std::fs::read(directory.path().join(options.rsplit(' ').next().unwrap())).unwrap();
+        assert_eq!(measure_duration_s(&bytes), 4.0, "{options}");
+    }
+}
+
+#[test]
+fn time_code_of_a_cut_recording_does_not_change_its_duration() {
+    let directory = tempfile::tempdir().unwrap();
+    let durations_s = ["", "-timecode 01:00:00:00"].map(|options| {
+        run_program("ffmpeg", directory.path(), &format!("-y -f lavfi -i testsrc2=d=8:s=160x90 -g 50 {options} a.mp4"));
+        run_program("ffmpeg", directory.path(), "-y -ss 3.7 -i a.mp4 -t 3 -c copy cut.mp4");
+        measure_duration_s(&std::fs::read(directory.path().join("cut.mp4")).unwrap())
+    });
+    assert_eq!(durations_s[0], durations_s[1]);
+}
+
+#[test]
+fn late_packet_of_a_transport_stream_changes_its_duration_only_if_it_is_no_subtitle() {
+    let bytes = encode_file("a.ts", "");
+    let measure_with_stream = |frame_start: &[u8]| {
+        let build_packet = |time_s: u64| {
+            let ticks = 90_000 * time_s;
+            let timestamp =
+                [0x21, (ticks >> 22) as u8, (ticks >> 14) as u8 | 1, (ticks >> 7) as u8, (ticks << 1) as u8 | 1];
+            let mut packet = [b"\x47\x42\0\x10\0\0\x01\xbd\0\xb2\x80\x80\x05", &timestamp[..], frame_start].concat();
+            packet.resize(188, 0xff);
+            packet
+        };
+        measure_duration_s(&[bytes.clone(), (2..=10).flat_map(build_packet).collect()].concat())
+    };
+    // DVB subtitles and AC-3 audio.
+    assert_eq!([&b"\x20\0\x0f"[..], b"\x0b\x77"].map(measure_with_stream), [4.0, 9.0]);
 }

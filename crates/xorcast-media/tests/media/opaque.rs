@@ -46,9 +46,10 @@ fn opaque_video_is_an_error_only_if_truncated_or_zero_filled() {
         assert!(is_truncated(&[&bytes[..boundary], &vec![0; bytes.len() - boundary]].concat()), "{case}");
         if seekable != 0 && ["a.flv", "a.wmv", "a.mxf"].contains(&name) {
             assert!(is_truncated(&bytes[..boundary]), "{case}");
-            assert_eq!(probe_bytes(&[&bytes[..], &[0; 20_000]].concat()).unwrap(), MediaType::Opaque.into(), "{case}");
+            let expected = Media { has_proven_end: true, ..MediaType::Opaque.into() };
+            assert_eq!(probe_bytes(&[&bytes[..], &[0; 20_000]].concat()).unwrap(), expected, "{case}");
         } else {
-            assert!(probe_bytes(&bytes[..boundary]).unwrap().has_unstated_length, "{case}");
+            assert!(!probe_bytes(&bytes[..boundary]).unwrap().has_proven_end, "{case}");
         }
         assert!(is_truncated(&zero_middle(bytes)), "{case}");
     }
