@@ -27,7 +27,7 @@ async fn send_request(
 
 #[track_caller]
 fn assert_rejected<T>(result: Result<T, ApiError>, expected_status: u16, expected_text: &str) {
-    let Err(ApiError::Rejected { status, message }) = result else { panic!("expected {expected_text:?}") };
+    let Err(ApiError::Rejected { status, message, .. }) = result else { panic!("expected {expected_text:?}") };
     assert!(status == expected_status && message.contains(expected_text), "{status}: {message}");
 }
 
@@ -107,7 +107,7 @@ async fn invalid_request_gets_a_json_error_with_the_cause() -> Result<()> {
         ("POST /v1/tokens", r#"{"scope":"phone","lifetime_s":9,"phone_id":1,"seat":"A"}"#, 422, "not in the seat map"),
     ] {
         let (status, response) = send_request(&cluster, Some(&token), request_line, body).await?;
-        let ErrorBody { error } = serde_json::from_str(&response)?;
+        let ErrorBody { error, .. } = serde_json::from_str(&response)?;
         assert!(status == expected_status && error.contains(expected_text), "{request_line} {body}: {status} {error}");
     }
     Ok(())

@@ -198,7 +198,7 @@ async fn unchanged_file_does_not_revert_a_replacement_during_the_upload() -> Res
         assert!(command.current_dir(cluster.get_directory()).output().await?.status.success());
         Ok(())
     };
-    let publish = ["publish", "clip.bin", "other.bin"];
+    let publish = ["publish", "clip.bin", "other.bin", "--allow-shorter"];
     let output = run_clip_command(&cluster, &publish, b"first", replace_clip).await?;
     assert_eq!((find_size().await, api.list_clips().await?.len()), (6, CLIP_COUNT + 1));
     assert!(!output.status.success() && String::from_utf8(output.stderr)?.contains("was replaced during the command"));

@@ -16,7 +16,11 @@ async fn publish_renditions() -> Result<(Editor, xorcast_editor::Editor, Draft)>
     let setup = &editor.cluster.setup;
     let library = xorcast_editor::Editor::new(&setup.config, &setup.issue_token(xorcast_net::Scope::Editor))?;
     let [file, low_rendition] = ["goal.bin", "low.bin"].map(|name| Some(editor.get_path(name)));
-    Ok((editor, library, Draft { clip_id: "goal".into(), file, low_rendition, ..Draft::default() }))
+    Ok((
+        editor,
+        library,
+        Draft { clip_id: "goal".into(), file, low_rendition, allows_shorter: Some(true), ..Draft::default() },
+    ))
 }
 
 /// Runs `lines` between the check and the commit of `draft`. Like `xorcast clip`, it checks again after a conflict.
@@ -86,7 +90,10 @@ async fn takedown_and_republication_during_an_upload_fail_it() -> Result<()> {
     assert!(result.unwrap_err().to_string().contains("was taken down"));
     assert_eq!(editor.list_clips().await?, json!({"goal": [2, 9000, 1.0]}));
     // A takedown before the first check is no conflict.
-    assert_eq!(commit_across_commands(&editor, &library, &draft, &["replace goal goal.bin"]).await?.version, 4);
+    assert_eq!(
+        commit_across_commands(&editor, &library, &draft, &["replace goal goal.bin --allow-shorter"]).await?.version,
+        4
+    );
     Ok(())
 }
 

@@ -1,5 +1,6 @@
 //! Real videos, low renditions and posters.
 
+mod http_api;
 mod integrity;
 mod transport_streams;
 
@@ -44,7 +45,9 @@ async fn other_content_does_not_replace_a_clip() -> Result<()> {
         ])
         .await;
     assert_eq!(editor.list_clips().await?, expected);
-    for line in ["save recut.mov", "noise page.mp4", "noise save.mp4", "old save.jpg --allow-type-change"] {
+    for line in
+        ["save recut.mov", "noise page.mp4 --allow-shorter", "noise save.mp4", "old save.jpg --allow-type-change"]
+    {
         editor.run_line(&format!("replace {line}")).await?;
     }
     let types: Vec<_> = editor.list_entries().await?.iter().map(|clip| (clip.version, clip.media_type)).collect();
@@ -104,7 +107,9 @@ async fn stored_clips_get_segments_only_by_the_command_and_outside_a_match() -> 
     let files = [("cut", video[..5000].to_vec()), ("opaque", vec![7; 9000]), ("video", video.clone())];
     let create_clip =
         |(id, bytes): (&str, Vec<u8>)| ClipContent { clip_id: id.into(), content: bytes.into(), forecast_weight: 2.0 };
-    let before = editor.cluster.operator.publish_clips(files.map(create_clip)).await?;
+    let [damaged, others @ ..] = files.map(create_clip);
+    let mut before = vec![editor.publish_unchecked_clip(damaged).await?];
+    before.extend(editor.cluster.operator.publish_clips(others).await?);
     let list_changes = async || {
         let clips = editor.list_entries().await?;
         assert!(clips.iter().all(|clip| (clip.version, clip.forecast_weight) == (1, 2.0)));

@@ -36,6 +36,13 @@ async fn fetch_bytes(url: &str) -> Result<Vec<u8>> {
     Ok(build_loopback_client().get(url).send().await?.error_for_status()?.bytes().await?.into())
 }
 
+/// Returns an image of one pixel, with a trailer that has `index` and fills `size_bytes`.
+pub(crate) fn generate_poster(index: usize, size_bytes: usize) -> xorcast_api::Poster {
+    let image = b"GIF89a\x01\0\x01\0\x80\0\0\0\0\0\xff\xff\xff,\0\0\0\0\x01\0\x01\0\0\x02\x02D\x01\0;";
+    let trailer = format!("{index:0$}", size_bytes - image.len());
+    xorcast_api::Poster { media_type: xorcast_proto::MediaType::Gif, data: [image, trailer.as_bytes()].concat().into() }
+}
+
 struct Editor {
     cluster: LocalCluster,
     directory: tempfile::TempDir,
@@ -54,6 +61,26 @@ impl Editor {
     async fn start_phone(&self, quota_bytes: u64) -> Result<Phone> {
         let options = self.cluster.build_app_options(PHONE, quota_bytes);
         Ok(Phone::start(PhoneOptions { radio: RadioBackEnd::None, ..options }).await?)
+    }
+
+    /// Stores any content, as an earlier release did: an origin takes a damaged file only to repair a clip of the catalog.
+    async fn publish_unchecked_clip(&self, clip: ClipContent) -> Result<Clip> {
+        let LocalCluster { setup, operator, .. } = &self.cluster;
+        let manifest = xorcast_coding::build_manifest(&clip.content, setup.config.venue.geometry, None)?;
+        let name = xorcast_coding::format_hash(&manifest.clip_hash);
+        for origin in self.cluster.list_nodes(ProcessKind::Origin) {
+            fs::write(self.cluster.get_data_directory(origin).join("clips").join(&name), "")?;
+        }
+        let publication = xorcast_api::Publication {
+            clip_id: clip.clip_id.clone(),
+            manifest: setup.origin.signing_key.sign(manifest),
+            forecast_weight: Some(clip.forecast_weight),
+            details: Default::default(),
+            expected_version: Default::default(),
+        };
+        let stored = operator.api.publish_clips(&[publication]).await?.remove(0);
+        let is_repaired = async || Ok(operator.upload_clip(clip.clone()).await.is_ok());
+        xorcast_harness::wait_until("the repair", TIMEOUT, is_repaired).await.map(|()| stored)
     }
 
     fn get_path(&self, name: &str) -> PathBuf {

@@ -1,6 +1,6 @@
 //! What an editor publishes, as a phone lists it.
 
-use xorcast_api::{ClipDetails, Poster, Publication};
+use xorcast_api::{ClipDetails, Publication};
 use xorcast_harness::wait_until;
 use xorcast_phone::{CatalogEvent, MediaType, PosterError};
 
@@ -70,7 +70,7 @@ async fn posters_need_no_origin_count_against_the_quota_and_are_repaired() -> Re
         .operator
         .upload_clip(ClipContent { clip_id: String::new(), content, forecast_weight: 1.0 })
         .await?;
-    let create_poster = |index: usize| Poster { media_type: MediaType::Jpeg, data: format!("{index:3000}").into() };
+    let create_poster = |index| generate_poster(index, 3000);
     // The long titles make the listing exceed one response.
     let create_publication = |index: usize| Publication {
         clip_id: index.to_string(),

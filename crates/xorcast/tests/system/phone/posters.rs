@@ -1,15 +1,12 @@
 //! Posters stay within the quota, and are served while a replica is paused.
 
 use futures_util::future::try_join_all;
-use xorcast_api::{ClipDetails, Poster, Publication};
+use xorcast_api::{ClipDetails, Publication};
 use xorcast_harness::{NodeId, wait_until};
-use xorcast_phone::{MediaType, Phone};
+use xorcast_phone::Phone;
 
 use super::*;
-
-fn generate_poster(index: usize, size_bytes: usize) -> Poster {
-    Poster { media_type: MediaType::Jpeg, data: format!("{index:size_bytes$}").into() }
-}
+use crate::editor::generate_poster;
 
 async fn publish_posters(cluster: &LocalCluster, poster_count: usize, size_bytes: usize) -> Result<()> {
     let clip = ClipContent { clip_id: String::new(), content: vec![1; 2000].into(), forecast_weight: 1.0 };

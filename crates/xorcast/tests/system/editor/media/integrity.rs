@@ -321,7 +321,7 @@ async fn text_zeros_or_an_image_do_not_replace_a_video_of_an_unread_container() 
         let cases = [(&*replace, "--allow-type-change"), (&update, "low rendition"), (&publish, "low rendition")];
         editor.assert_failures(&cases).await;
     }
-    for file in ["recut.flv", "page.avi --allow-type-change", "error.avi", "goal.avi", "recut.mp4"] {
+    for file in ["recut.flv", "page.avi --allow-type-change", "error.avi --allow-shorter", "goal.avi", "recut.mp4"] {
         editor.run_line(&format!("replace goal {file}")).await?;
     }
     assert_eq!(editor.list_entries().await?[0].version, 6);
@@ -329,18 +329,16 @@ async fn text_zeros_or_an_image_do_not_replace_a_video_of_an_unread_container() 
 }
 
 #[tokio::test]
-async fn complete_file_that_looks_truncated_replaces_a_longer_version_after_the_command_in_the_error() -> Result<()> {
+async fn complete_file_that_looks_truncated_replaces_a_longer_version_with_the_option_in_the_error() -> Result<()> {
     let _permit = acquire_cluster_permit().await;
     let editor = Editor::start().await?;
-    // MP4 can hold none of these codecs.
     for (extension, codec) in [("webm", "-c:v libvpx"), ("mkv", "-c:v ffv1")] {
         editor.create_video(&format!("goal.{extension}"), 4, codec)?;
         editor.run_ffmpeg(&format!("-i goal.{extension} -ss 2 {codec} -seekable 0 recut.{extension}"))?;
         editor.run_line(&format!("publish goal.{extension}")).await?;
-        let message = editor.run_line(&format!("replace goal recut.{extension}")).await.unwrap_err().to_string();
-        let arguments = message.split('`').find_map(|text| text.strip_prefix("ffmpeg ")).expect(&message);
-        editor.run_ffmpeg(&arguments.replace("INPUT", &format!("recut.{extension}")))?;
-        editor.run_line(&format!("replace goal {}", arguments.rsplit(' ').next().unwrap())).await?;
+        let line = format!("replace goal recut.{extension}");
+        editor.assert_failures(&[(&line, "pass --allow-shorter")]).await;
+        editor.run_line(&format!("{line} --allow-shorter")).await?;
         assert_eq!(editor.list_entries().await?[0].duration_s, Some(2.0));
     }
     Ok(())
@@ -392,7 +390,7 @@ async fn prefix_of_a_matroska_file_without_a_duration_does_not_replace_it() -> R
     let editor = Editor::start().await?;
     prepare_cut_matroska_file(&editor, "goal.mkv").await?;
     editor.assert_failures(&[("replace goal cut.mkv", "may be truncated")]).await;
-    editor.run_line("replace goal recut.mkv").await.map(drop)
+    editor.run_line("replace goal recut.mkv --allow-shorter").await.map(drop)
 }
 
 #[tokio::test]
@@ -403,38 +401,35 @@ async fn program_stream_that_is_cut_between_packs_does_not_replace_its_source() 
     editor.run_ffmpeg("-i goal.mpg -t 1 -c copy recut.mpg -t 1 recut.mp4")?;
     fs::write(editor.get_path("cut.mpg"), &fs::read(editor.get_path("goal.mpg"))?[..16 << 10])?;
     editor.run_line("publish goal.mpg").await?;
-    editor.assert_failures(&[("replace goal cut.mpg", "the start of the current version")]).await;
-    editor.run_line("replace goal recut.mpg").await?;
+    editor.assert_failures(&[("replace goal cut.mpg", "may be truncated")]).await;
+    editor.run_line("replace goal recut.mpg --allow-shorter").await?;
     editor.run_line("replace goal recut.mp4").await.map(drop)
 }
 
 #[tokio::test]
-async fn comparison_with_the_current_version_is_omitted_only_if_every_origin_lacks_it() -> Result<()> {
+async fn clip_that_every_origin_has_lost_can_be_replaced() -> Result<()> {
     let _permit = acquire_cluster_permit().await;
     let mut editor = Editor::start().await?;
     editor.create_video("goal.mpg", 2, "")?;
     editor.run_line("publish goal.mpg").await?;
     fs::File::options().write(true).open(editor.get_path("goal.mpg"))?.set_len(16 << 10)?;
-    let setup = &editor.cluster.setup;
-    let library = xorcast_editor::Editor::new(&setup.config, &setup.issue_token(xorcast_net::Scope::Editor))?;
-    let drafts = select_new_clips(&[editor.get_path("goal.mpg")], &Default::default())?.drafts;
     for origin in editor.cluster.list_nodes(ProcessKind::Origin) {
         editor.cluster.kill_node(origin).await;
     }
-    let message = library.check_drafts(drafts, false).await.map(drop).unwrap_err().to_string();
-    assert!(message.contains("cannot be compared with the current version"), "{message}");
+    editor.assert_failures(&[("publish goal.mpg", "no origin could inspect the files")]).await;
     editor.cluster.recover_nodes(ProcessKind::Origin, true).await?;
     // An origin that lacks a clip of the catalog does not become ready.
     for origin in &editor.cluster.setup.config.origins {
         let is_listening = async || Ok(origin.http_address.connect().await.is_ok());
         xorcast_harness::wait_until("the origin's port", TIMEOUT, is_listening).await?;
     }
-    editor.run_line("publish goal.mpg").await.map(drop)
+    editor.assert_failures(&[("publish goal.mpg", "--allow-shorter")]).await;
+    editor.run_line("publish goal.mpg --allow-shorter").await.map(drop)
 }
 
 /// journal/bugs/lost-clip-not-replaceable.md
 #[tokio::test]
-async fn only_an_unrelated_file_passes_the_comparison_while_no_origin_sends_the_current_version() -> Result<()> {
+async fn check_of_a_shorter_video_needs_no_origin() -> Result<()> {
     let _permit = acquire_cluster_permit().await;
     let mut editor = Editor::start().await?;
     editor.create_video("goal.mkv", 12, "-g 25 -live 1")?;
@@ -443,7 +438,6 @@ async fn only_an_unrelated_file_passes_the_comparison_while_no_origin_sends_the_
     for directory in ["truncated", "unrelated"] {
         fs::create_dir(editor.get_path(directory))?;
     }
-    // A cut before a Cluster element is undetectable without the comparison.
     let cluster_offset = content[..content.len() * 3 / 4].windows(4).rposition(|id| id == b"\x1f\x43\xb6\x75");
     fs::write(editor.get_path("truncated/goal.mkv"), &content[..cluster_offset.unwrap()])?;
     editor.create_video("unrelated/goal.mkv", 8, "-vf vflip -g 25 -live 1")?;
@@ -453,13 +447,17 @@ async fn only_an_unrelated_file_passes_the_comparison_while_no_origin_sends_the_
     for origin in editor.cluster.list_nodes(ProcessKind::Origin) {
         editor.cluster.kill_node(origin).await;
     }
-    let check_file = async |path| -> Result<()> {
-        let drafts = select_new_clips(&[editor.get_path(path)], &Default::default())?.drafts;
-        Ok(library.check_drafts(drafts, false).await.map(drop)?)
+    let check_file = async |path, allows_shorter| -> Result<()> {
+        let selection = xorcast_editor::Selection { allows_shorter, ..Default::default() };
+        Ok(library
+            .check_drafts(select_new_clips(&[editor.get_path(path)], &selection)?.drafts, false)
+            .await
+            .map(drop)?)
     };
-    let (truncated, unrelated) = tokio::join!(check_file("truncated/goal.mkv"), check_file("unrelated/goal.mkv"));
+    let (truncated, unrelated) =
+        tokio::join!(check_file("truncated/goal.mkv", false), check_file("unrelated/goal.mkv", true));
     let message = truncated.unwrap_err().to_string();
-    assert!(message.contains("cannot be compared with the current version"), "{message}");
+    assert!(message.contains("may be truncated"), "{message}");
     unrelated
 }
 
@@ -475,7 +473,9 @@ async fn unrelated_program_stream_replaces_a_version_without_its_download() -> R
     editor.cluster.operator.api.set_phase(xorcast_api::Phase::Live).await?;
     // The origins learn of the phase at their next poll.
     tokio::time::sleep(Duration::from_secs(2)).await;
-    tokio::time::timeout(Duration::from_secs(40), editor.run_line("replace goal recut.mpg")).await?.map(drop)
+    tokio::time::timeout(Duration::from_secs(40), editor.run_line("replace goal recut.mpg --allow-shorter"))
+        .await?
+        .map(drop)
 }
 
 #[tokio::test]
@@ -519,13 +519,11 @@ async fn piped_matroska_file_with_a_long_caption_is_a_low_rendition_unless_it_is
 
 /// journal/bugs/cut-matroska-without-duration.md
 #[tokio::test]
-#[should_panic(expected = "known bug: a cut export replaces a complete version")]
 async fn new_matroska_export_without_a_duration_is_refused_if_cut_between_clusters() {
     let _permit = acquire_cluster_permit().await;
     let editor = Editor::start().await.unwrap();
     prepare_cut_matroska_file(&editor, "recut.mkv").await.unwrap();
-    let result = editor.run_line("replace goal cut.mkv").await;
-    assert!(result.is_err(), "known bug: a cut export replaces a complete version");
+    editor.assert_failures(&[("replace goal cut.mkv", "may be truncated")]).await;
 }
 
 /// Returns whether `goal` is in the catalog after another editor has published it and taken it down during its upload.
