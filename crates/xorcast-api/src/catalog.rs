@@ -6,10 +6,6 @@ use xorcast_proto::{ContentId, Hash, Manifest, MediaType, Signed};
 
 /// The path at which an origin takes encoding hashes, restarts their retention times, and returns those that it stores.
 pub const RETENTION_PATH: &str = "/v1/retention";
-/// Part of the error message, with status 409, for a wrong [`Publication::expected_version`].
-pub const VERSION_CONFLICT_TEXT: &str = "has been published, replaced or taken down meanwhile";
-/// Part of the error message, with status 409, for a last [`BatchPart`] whose earlier parts are not stored.
-pub const MISSING_PART_TEXT: &str = "send all parts again";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -44,6 +40,19 @@ pub const COPIES_PATH: &str = "/v1/copies";
 pub const MIN_COPY_COUNT: usize = 2;
 /// With the value `true`, a publication or an update needs only one stored copy of each file.
 pub const SINGLE_COPY_HEADER: &str = "xorcast-allow-single-copy";
+/// With the value `true`, it sets [`Overrides::allows_shorter`].
+pub const ALLOW_SHORTER_HEADER: &str = "xorcast-allow-shorter";
+/// With the value `true`, it sets [`Overrides::allows_type_change`].
+pub const ALLOW_TYPE_CHANGE_HEADER: &str = "xorcast-allow-type-change";
+
+/// The replacements that the editor has confirmed. They apply to all clips of a request or batch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Overrides {
+    /// A file that does not prove its end may replace a longer one.
+    pub allows_shorter: bool,
+    /// A file may replace another kind of content.
+    pub allows_type_change: bool,
+}
 
 /// A change to a stored version.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 mod catalog;
 #[cfg(feature = "client")]
 mod client;
+mod clip_id;
 mod connectivity;
 #[cfg(feature = "client")]
 mod dashboard_proxy;
@@ -17,6 +18,7 @@ mod types;
 pub use catalog::*;
 #[cfg(feature = "client")]
 pub use client::{ApiClient, ApiError, DASHBOARD_PATH, DEFAULT_WAIT_TIMEOUT};
+pub use clip_id::{KnownClipIds, compose_clip_id};
 pub use connectivity::*;
 #[cfg(feature = "client")]
 pub use dashboard_proxy::DashboardProxy;

@@ -35,6 +35,25 @@ impl Phase {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ErrorBody {
     pub error: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub code: Option<ErrorCode>,
+}
+
+/// Identifies an error that a program can act on. Its message can change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorCode {
+    /// A clip is not as [`crate::Publication::expected_version`] states.
+    VersionConflict,
+    /// An earlier [`crate::BatchPart`] is not stored.
+    MissingPart,
+    /// See [`crate::Overrides::allows_shorter`].
+    ShorterReplacement,
+    /// See [`crate::Overrides::allows_type_change`].
+    TypeChange,
+    /// The code of a later release.
+    #[serde(other)]
+    Unknown,
 }
 
 /// One replica's view of the cluster. The replica answers without a majority, so the counts can lag.

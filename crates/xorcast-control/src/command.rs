@@ -281,24 +281,26 @@ pub enum CommandError {
     OpenRequests(usize),
     #[error("the issuer's token has been revoked")]
     RevokedIssuer,
-    #[error("clip {clip_id:?} {}: its version is {actual}, not {expected}", xorcast_api::VERSION_CONFLICT_TEXT)]
+    #[error(
+        "clip {clip_id:?} has been published, replaced or taken down meanwhile: its version is {actual}, not {expected}"
+    )]
     UnexpectedVersion { clip_id: String, expected: u32, actual: u32 },
     #[error("an earlier attempt of this request has taken effect, but its response is no longer stored")]
     SupersededWrite,
     #[error("the match is live, and phones would lose their pieces; change the segments in another phase")]
     MatchIsLive,
     #[error(
-        "part {0} of the batch is missing, or has been dropped for another batch or a change of the cluster; {text}",
-        text = xorcast_api::MISSING_PART_TEXT
+        "part {0} of the batch is missing, or has been dropped for another batch or a change of the cluster; send all parts again"
     )]
     MissingPart(u32),
     #[error(
-        "clip {clip_id:?} {}: it is not in the catalog since the takedown of version {version}",
-        xorcast_api::VERSION_CONFLICT_TEXT
+        "clip {clip_id:?} has been published, replaced or taken down meanwhile: it is not in the catalog since the takedown of version {version}"
     )]
     LaterTakedown { clip_id: String, version: u32 },
     #[error("the command was proposed after {0} matches, and another has ended since")]
     StaleMatch(u64),
-    #[error("clip {clip_id:?} {}: its content IDs differ from `expected_version`", xorcast_api::VERSION_CONFLICT_TEXT)]
+    #[error(
+        "clip {clip_id:?} has been published, replaced or taken down meanwhile: its content IDs differ from `expected_version`"
+    )]
     UnexpectedContents { clip_id: String },
 }

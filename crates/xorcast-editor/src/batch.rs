@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rayon::prelude::*;
-use xorcast_api::{Clip, ExpectedVersion, Forecast};
+use xorcast_api::{Clip, ExpectedVersion, Forecast, Overrides};
 use xorcast_proto::{ClipError, Geometry, Hash, MAX_CLIP_COUNT, MAX_TOTAL_POSTER_BYTES};
 
 use crate::checked_clip::CheckedClip;
-use crate::{Draft, EditorError};
+use crate::{Draft, EditorError, list_similar_id_warnings};
 
 /// The result of [`crate::Editor::check_drafts`].
 #[derive(Debug)]
@@ -51,7 +51,7 @@ impl CatalogFinding {
             expected_version,
             taken_down_version: Some(taken_down_version),
             stored_hashes: [clip.current.as_ref(), stored_low].map(|stored| Some(stored?.clip_hash)),
-            new_hashes: [&clip.original, &clip.low_rendition].map(|file| Some(file.as_ref()?.clip_hash)),
+            new_hashes: [&clip.original, &clip.low_rendition].map(|file| Some(file.as_ref()?.summary.clip_hash)),
         }
     }
 
@@ -73,6 +73,7 @@ impl Batch {
         catalog: Vec<Clip>,
         takedowns: &BTreeMap<String, u32>,
         later_takedowns: BTreeMap<String, u32>,
+        allows_type_change: bool,
         geometry: Geometry,
     ) -> Result<Self, EditorError> {
         let mut poster_bytes: usize = catalog.iter().filter_map(|clip| clip.poster_bytes).sum();
@@ -92,7 +93,8 @@ impl Batch {
         }
         let check_draft = |draft: &Draft| {
             let current = catalog.get(&draft.clip_id).cloned();
-            CheckedClip::new(draft, current, geometry).map_err(EditorError::for_clip(&draft.clip_id))
+            CheckedClip::new(draft, current, allows_type_change, geometry)
+                .map_err(EditorError::for_clip(&draft.clip_id))
         };
         // The first error in the order of the drafts is reported.
         let results: Vec<_> = drafts.par_iter().map(check_draft).collect();
@@ -106,6 +108,9 @@ impl Batch {
         if let clip_ids @ [_, ..] = &Vec::from_iter(republished.map(|clip| &clip.clip_id))[..] {
             warnings.push(format!("these clips were taken down, and are published again: {clip_ids:?}"));
         }
+        let new_ids = drafts.iter().map(|draft| &draft.clip_id).filter(|&clip_id| !catalog.contains_key(clip_id));
+        warnings
+            .extend(list_similar_id_warnings(drafts.iter().map(|draft| &draft.clip_id), catalog.keys().chain(new_ids)));
         let findings = clips.iter().map(|clip| (clip.clip_id.clone(), CatalogFinding::new(clip, takedowns))).collect();
         Ok(Self { findings, clips, other_weights: Vec::new(), later_takedowns, warnings })
     }
@@ -139,6 +144,14 @@ impl Batch {
             }
         }
         Ok(self.findings.clone())
+    }
+
+    /// Returns the overrides that any clip has. They apply to a whole request.
+    pub(crate) fn merge_overrides(&self) -> Overrides {
+        Overrides {
+            allows_shorter: self.clips.iter().any(|clip| clip.overrides.allows_shorter),
+            allows_type_change: self.clips.iter().any(|clip| clip.overrides.allows_type_change),
+        }
     }
 
     pub fn count_upload_bytes(&self) -> u64 {

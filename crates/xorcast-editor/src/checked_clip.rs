@@ -2,17 +2,17 @@
 
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::io::Read;
 use std::path::Path;
 use std::time::Duration;
 
-use xorcast_api::{Clip, ClipDetails};
+use xorcast_api::{Clip, ClipDetails, Overrides};
 use xorcast_media::identify_media;
-use xorcast_proto::{Geometry, MediaType, Rendition, hls_archive, validate_clip_id, validate_title, validate_weight};
+use xorcast_proto::{Geometry, MediaType, Rendition, validate_clip_id, validate_title, validate_weight};
+use xorcast_validation::{ClipChange, check_low_rendition};
 
 use crate::file_filter::is_unread_video_extension;
 use crate::hls::{PlaylistFile, list_variants};
-use crate::media_file::{FileSummary, MediaFile};
+use crate::media_file::{MediaFile, get_stored_duration};
 use crate::poster::load_poster;
 use crate::{Draft, DraftError};
 
@@ -24,16 +24,22 @@ pub(crate) struct CheckedClip {
     /// `original` is the file of `current`.
     pub(crate) is_unchanged: bool,
     /// Of the original that the clip will have.
-    pub(crate) summary: Option<FileSummary>,
+    pub(crate) duration: Option<Duration>,
     pub(crate) low_rendition: Option<MediaFile>,
     pub(crate) forecast_weight: Option<f64>,
     /// Without the low rendition, whose manifest the upload yields.
     pub(crate) details: ClipDetails,
+    pub(crate) overrides: Overrides,
     pub(crate) warnings: Vec<String>,
 }
 
 impl CheckedClip {
-    pub(crate) fn new(draft: &Draft, current: Option<Clip>, geometry: Geometry) -> Result<Self, DraftError> {
+    pub(crate) fn new(
+        draft: &Draft,
+        current: Option<Clip>,
+        allows_type_change: bool,
+        geometry: Geometry,
+    ) -> Result<Self, DraftError> {
         validate_clip_id(&draft.clip_id)?;
         draft.forecast_weight.map_or(Ok(()), validate_weight)?;
         draft.title.as_deref().map_or(Ok(()), validate_title)?;
@@ -45,24 +51,22 @@ impl CheckedClip {
             (original, low_rendition) = (Some(file), lowest_variant);
         }
         let is_unchanged = original.as_ref().zip(current.as_ref()).is_some_and(|(file, clip)| file.is_stored_as(clip));
-        let stored_summary = current.as_ref().map(FileSummary::from);
-        let mut summary = original.as_ref().map(|file| file.summary).or(stored_summary);
-        if let Some((summary, stored)) = summary.as_mut().zip(stored_summary).filter(|_| is_unchanged) {
-            summary.duration = stored.duration.or(summary.duration);
-        }
-        if let Some((path, summary)) = draft.low_rendition.as_ref().zip(summary) {
-            loader.duration = summary.duration;
+        let keeps_original = is_unchanged || original.is_none();
+        let stored_duration = current.as_ref().filter(|_| keeps_original).and_then(get_stored_duration);
+        let duration = stored_duration.or(original.as_ref().and_then(|file| file.summary.duration));
+        if let Some(path) = &draft.low_rendition {
+            loader.duration = duration;
             let stored = current.as_ref().and_then(|clip| clip.low_rendition.as_deref());
             let (mut file, _) = loader.load_file(path, Rendition::Low, stored, false)?;
-            if is_unchanged || original.is_none() {
-                file.match_stored_duration(summary);
+            if let Some(duration) = duration.filter(|_| keeps_original) {
+                file.match_stored_duration(duration);
             }
             low_rendition = Some(file);
         }
         let poster = (draft.poster.as_ref())
             .map(|path| load_poster(path).map_err(|cause| DraftError::Poster { path: path.clone(), cause }));
         let details = ClipDetails {
-            media_type: original.as_ref().map(|file| file.summary.media_type),
+            media_type: original.as_ref().map(|file| file.summary.facts.media_type),
             named_type: original.as_ref().map(|file| file.summary.named_type),
             title: draft.title.clone(),
             poster: poster.transpose()?,
@@ -74,12 +78,24 @@ impl CheckedClip {
             current,
             original,
             is_unchanged,
-            summary,
+            duration,
             low_rendition,
             forecast_weight,
             details,
+            overrides: Overrides { allows_shorter: draft.allows_shorter.unwrap_or(false), allows_type_change },
             warnings,
         })
+    }
+
+    pub(crate) fn describe_change(&self) -> ClipChange {
+        let files = self.original.as_ref().zip(self.low_rendition.as_ref());
+        ClipChange {
+            current: self.current.clone(),
+            original: self.original.as_ref().map(|file| file.summary.clone()),
+            low_rendition: self.low_rendition.as_ref().map(|file| file.summary.clone()),
+            has_hls_variants: files.is_some_and(|(original, low)| original.path == low.path),
+            overrides: self.overrides,
+        }
     }
 
     pub(crate) fn list_files(&self) -> impl Iterator<Item = &MediaFile> {
@@ -103,12 +119,6 @@ fn is_hls_video(path: &Path) -> bool {
         || path.is_file() && matches!(read_type(), Ok(MediaType::HlsPlaylist)) && PlaylistFile::read(path).is_ok()
 }
 
-fn is_hls_archive(path: &Path) -> bool {
-    let mut prefix = [0; hls_archive::PREFIX_BYTES];
-    File::open(path).and_then(|mut file| file.read_exact(&mut prefix)).is_ok()
-        && hls_archive::parse_prefix(&prefix).is_some()
-}
-
 struct Loader {
     geometry: Geometry,
     /// For a file that states none.
@@ -127,23 +137,24 @@ impl Loader {
         needs_low_rendition: bool,
     ) -> Result<(MediaFile, Option<MediaFile>), DraftError> {
         if is_hls_video(path) {
-            return self.load_playlist(path, rendition, stored, needs_low_rendition);
+            return self.load_playlist(path, rendition, needs_low_rendition);
         }
         let mut file = MediaFile::probe(path, self.geometry, self.duration)?;
-        // Any other list of files is no video.
-        if file.summary.media_type == MediaType::HlsPlaylist && !is_hls_archive(path) {
-            file.summary.media_type = MediaType::Opaque;
-        }
         // A stored file keeps its hash, and so its version.
         let may_change = file.has_index_edits() && !stored.is_some_and(|clip| file.is_stored_as(clip));
         let name = path.display();
         if may_change && file.add_index(self.geometry)? {
             self.warnings.push(format!("{name} gets an index of its fragments, to start early; that changes its hash"));
         }
-        self.warnings.extend(file.check_completeness(stored)?);
         if file.has_slow_start {
             self.warnings
                 .push(format!("{name} starts late because of its layout; `ffmpeg -i INPUT -c copy OUTPUT` fixes that"));
+        }
+        if file.has_open_picture_groups {
+            self.warnings.push(format!(
+                "{name} has open groups of pictures, so a seek in hls.js can fail; \
+                `ffmpeg -i INPUT -c:v libx264 -c:a copy OUTPUT.mp4` fixes that"
+            ));
         }
         let extension = path.extension().and_then(|extension| extension.to_str());
         if file.playback.is_none() && extension.is_some_and(is_unread_video_extension) {
@@ -156,21 +167,18 @@ impl Loader {
         &mut self,
         path: &Path,
         rendition: Rendition,
-        stored: Option<&Clip>,
         needs_low_rendition: bool,
     ) -> Result<(MediaFile, Option<MediaFile>), DraftError> {
         let playlist = PlaylistFile::read(path)?;
         let variants = list_variants(path, &playlist)?;
         let variant = &variants[if rendition == Rendition::Low { 0 } else { variants.len() - 1 }];
-        let mut file = MediaFile::archive_variant(path, variant, self.geometry)?;
-        self.warnings.extend(file.check_completeness(stored)?);
+        let file = MediaFile::archive_variant(path, variant, self.geometry)?;
         let lowest = (needs_low_rendition && variants.len() > 1).then(|| &variants[0]);
-        let mut low_rendition =
-            lowest.map(|lowest| MediaFile::archive_variant(path, lowest, self.geometry)).transpose()?;
-        if let Some(low) = &mut low_rendition {
-            self.warnings.extend(low.check_completeness(stored.and_then(|clip| clip.low_rendition.as_deref()))?);
-        }
-        let low_rendition = low_rendition.filter(|low| low.check_low_rendition(file.summary).is_ok());
+        let low_rendition = lowest.map(|lowest| MediaFile::archive_variant(path, lowest, self.geometry)).transpose()?;
+        // A variant that seems truncated stays, so that it fails the checks and is not just left out.
+        let low_rendition = low_rendition.filter(|low| {
+            low.summary.member_truncation.is_some() || check_low_rendition(&low.summary, &file.summary).is_ok()
+        });
         let used_variants = [Some(variant), lowest.filter(|_| low_rendition.is_some())].into_iter().flatten();
         let used_uris: BTreeSet<_> = used_variants.flat_map(PlaylistFile::list_uris).collect();
         let unused_uris = &BTreeSet::from_iter(playlist.list_uris()) - &used_uris;

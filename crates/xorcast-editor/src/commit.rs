@@ -1,7 +1,7 @@
 //! Commits any number of clips, all or none, in as few requests as possible.
 
 use serde::Serialize;
-use xorcast_api::{ApiError, BatchPart, Clip, MISSING_PART_TEXT};
+use xorcast_api::{ApiError, BatchPart, Clip, ErrorCode};
 
 /// The cluster drops staged parts at a change of its configuration, at the end of a match, and for a later batch.
 const MAX_BATCH_ATTEMPTS: usize = 5;
@@ -24,8 +24,8 @@ pub(crate) async fn commit_in_parts<T: Serialize>(
             }
         }
         match result {
-            Err(ApiError::Rejected { status: 409, message })
-                if message.contains(MISSING_PART_TEXT) && attempt_count < MAX_BATCH_ATTEMPTS => {}
+            Err(ApiError::Rejected { code: Some(ErrorCode::MissingPart), .. })
+                if attempt_count < MAX_BATCH_ATTEMPTS => {}
             result => return result,
         }
     }
@@ -69,7 +69,11 @@ mod tests {
             let send_part = async |part: BatchPart, _: &[u32]| {
                 sent_parts.borrow_mut().push((part.part_index, part.is_last));
                 match sent_parts.borrow().len() {
-                    2 => Err(ApiError::Rejected { status: 409, message: MISSING_PART_TEXT.to_owned() }),
+                    2 => Err(ApiError::Rejected {
+                        status: 409,
+                        message: String::new(),
+                        code: Some(ErrorCode::MissingPart),
+                    }),
                     _ => Ok(Vec::new()),
                 }
             };

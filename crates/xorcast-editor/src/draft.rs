@@ -18,6 +18,8 @@ pub struct Draft {
     pub forecast_weight: Option<f64>,
     /// For a file that states none. It is taken to play at a constant rate.
     pub duration: Option<Duration>,
+    /// A file without a proven end may replace a longer one.
+    pub allows_shorter: Option<bool>,
 }
 
 impl Draft {
@@ -28,6 +30,7 @@ impl Draft {
         self.title = other.title.or(self.title.take());
         self.forecast_weight = other.forecast_weight.or(self.forecast_weight);
         self.duration = other.duration.or(self.duration);
+        self.allows_shorter = other.allows_shorter.or(self.allows_shorter);
     }
 }
 

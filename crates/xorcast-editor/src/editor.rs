@@ -6,17 +6,18 @@ use std::time::Duration;
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 use tempfile::NamedTempFile;
 use xorcast_api::{
-    ApiClient, BatchPart, Clip, ClipDetails, ClipUpdate, Forecast, LowRendition, MAX_BODY_BYTES, MIN_COPY_COUNT, Phase,
-    Publication,
+    ApiClient, BatchPart, Clip, ClipDetails, ClipUpdate, Forecast, KnownClipIds, LowRendition, MAX_BODY_BYTES,
+    MIN_COPY_COUNT, Phase, Publication,
 };
 use xorcast_net::{ClusterConfig, ConfigError, Token};
 use xorcast_origin_client::Publisher;
-use xorcast_proto::{ClipError, ContentId, Geometry, Manifest, MediaKind, MediaType, Signed};
+use xorcast_proto::{ClipError, ContentId, Geometry, Manifest, MediaType, Signed};
+use xorcast_validation::check_low_rendition;
 
 use crate::catalog_index::CatalogIndex;
 use crate::checked_clip::CheckedClip;
 use crate::commit::commit_in_parts;
-use crate::media_file::{FileSummary, MediaFile};
+use crate::media_file::{MediaFile, get_stored_duration};
 use crate::{Batch, Draft, DraftError, EditorError};
 
 const MAX_CONCURRENT_UPLOADS: usize = 4;
@@ -56,25 +57,19 @@ impl Editor {
 
     /// Changes nothing. Either all `drafts` have a `file`, or none has.
     /// Unless `allows_type_change`, a file must be the same kind of content as the version that it replaces.
-    pub async fn check_drafts(&self, drafts: Vec<Draft>, allows_type_change: bool) -> Result<Batch, EditorError> {
+    pub async fn check_drafts(&self, mut drafts: Vec<Draft>, allows_type_change: bool) -> Result<Batch, EditorError> {
         let (takedowns, catalog) = (self.api.list_takedowns().await?, self.api.list_clips().await?);
-        let mut batch = Batch::new(drafts, catalog, &takedowns, self.api.list_takedowns().await?, self.geometry)?;
+        self.resolve_clip_ids(drafts.iter_mut().map(|draft| &mut draft.clip_id)).await?;
+        let later_takedowns = self.api.list_takedowns().await?;
+        let mut batch = Batch::new(drafts, catalog, &takedowns, later_takedowns, allows_type_change, self.geometry)?;
+        self.validate_files(&mut batch).await?;
         let mut unsegmented_count = 0;
-        for clip in &mut batch.clips {
-            self.check_truncated_copies(clip).await?;
-            self.check_low_rendition(clip, self.geometry).await?;
-            self.check_video_tracks(clip, allows_type_change, self.geometry).await?;
-            self.check_unread_video(clip, allows_type_change).await?;
-            let (Some(file), Some(current)) = (&mut clip.original, &clip.current) else { continue };
+        for clip in &batch.clips {
+            let (Some(file), Some(current)) = (&clip.original, &clip.current) else { continue };
             if clip.is_unchanged {
-                unsegmented_count += usize::from(
-                    file.playback.is_some() && file.summary.duration != FileSummary::from(current).duration,
-                );
+                unsegmented_count +=
+                    usize::from(file.playback.is_some() && file.summary.duration != get_stored_duration(current));
                 continue;
-            }
-            if !allows_type_change {
-                let stored = self.summarize_stored_file(current, file).await?;
-                file.check_replacement(stored).map_err(EditorError::for_clip(&clip.clip_id))?;
             }
             if current.low_rendition.is_some() && clip.low_rendition.is_none() {
                 batch.warnings.push(format!("the new version of {:?} has no low rendition", clip.clip_id));
@@ -88,9 +83,17 @@ impl Editor {
         Ok(batch)
     }
 
+    /// Gives each of `clip_ids` the spelling of the stored or taken-down clip that it names.
+    pub async fn resolve_clip_ids(&self, clip_ids: impl IntoIterator<Item = &mut String>) -> Result<(), EditorError> {
+        let mut known_ids = KnownClipIds::new(self.api.list_known_clip_ids().await?);
+        clip_ids.into_iter().for_each(|clip_id| known_ids.resolve_id(clip_id));
+        Ok(())
+    }
+
     /// Uploads all files, and then commits the clips: all or none.
     /// It fails if a clip no longer has the version against which it was checked. `on_upload` gets each uploaded file's size in bytes.
     pub async fn commit_batch(&self, batch: Batch, on_upload: impl Fn(u64)) -> Result<Vec<Clip>, EditorError> {
+        let api = self.api.clone().with_overrides(batch.merge_overrides());
         let clips_with_low = batch.clips.iter().filter(|clip| clip.low_rendition.is_some());
         let checked_contents =
             clips_with_low.filter_map(|clip| Some((clip.clip_id.clone(), clip.current.as_ref()?.content))).collect();
@@ -126,7 +129,7 @@ impl Editor {
         }
         assert!(publications.is_empty() || updates.is_empty(), "either all drafts have a file, or none has");
         if !updates.is_empty() {
-            return self.repeat_segmentation(self.commit_updates(&updates).await?, &checked_contents).await;
+            return self.repeat_segmentation(self.commit_updates(&api, &updates).await?, &checked_contents).await;
         }
         let send_part = async |mut part: BatchPart, clips: &_| {
             if !batch.other_weights.is_empty() {
@@ -135,7 +138,7 @@ impl Editor {
                 }
                 part.part_index += 1;
             }
-            self.api.publish_part(part, clips).await
+            api.publish_part(part, clips).await
         };
         Ok(commit_in_parts(&publications, self.max_body_bytes, send_part).await?)
     }
@@ -181,8 +184,8 @@ impl Editor {
         Ok(clips)
     }
 
-    async fn commit_updates(&self, updates: &[ClipUpdate]) -> Result<Vec<Clip>, EditorError> {
-        Ok(commit_in_parts(updates, self.max_body_bytes, async |part, clips| self.api.update_part(part, clips).await)
+    async fn commit_updates(&self, api: &ApiClient, updates: &[ClipUpdate]) -> Result<Vec<Clip>, EditorError> {
+        Ok(commit_in_parts(updates, self.max_body_bytes, async |part, clips| api.update_part(part, clips).await)
             .await?)
     }
 
@@ -231,7 +234,7 @@ impl Editor {
                 }
             }
             let get_low_hash = |clip: &Clip| clip.low_rendition.as_ref().map(|low| low.clip_hash);
-            for updated in self.commit_updates(&valid_updates).await? {
+            for updated in self.commit_updates(&self.api, &valid_updates).await? {
                 let Some(listed) = clips.iter().find(|clip| clip.clip_id == updated.clip_id) else { continue };
                 // Another editor has replaced the low rendition since the listing, so the new file needs segments.
                 if get_low_hash(&updated) != get_low_hash(listed) {
@@ -262,7 +265,7 @@ impl Editor {
         };
         if let Some(file) = &clip.low_rendition {
             let manifest = upload_file(file).await?;
-            clip.details.low_rendition = Some(LowRendition { manifest, media_type: file.summary.media_type });
+            clip.details.low_rendition = Some(LowRendition { manifest, media_type: file.summary.facts.media_type });
         }
         match &clip.original {
             Some(file) => upload_file(file).await.map(Some),
@@ -278,38 +281,27 @@ impl Editor {
         low_file: Option<NamedTempFile>,
         duration: Option<Duration>,
     ) -> Result<ClipUpdate, DraftError> {
-        let file =
-            MediaFile::probe(temporary_file.path(), self.geometry, duration.or(FileSummary::from(clip).duration))?;
+        let file = MediaFile::probe(temporary_file.path(), self.geometry, duration.or(get_stored_duration(clip)))?;
         let manifest = if file.playback.is_some() { Some(file.upload_content(&self.publisher).await?) } else { None };
         let mut low =
             low_file.as_ref().and_then(|low| MediaFile::probe(low.path(), self.geometry, file.summary.duration).ok());
-        low.iter_mut().for_each(|low| low.omit_gaps_of(&file));
-        let low_rendition =
-            match low.filter(|low| low.playback.is_some() && low.check_low_rendition(file.summary).is_ok()) {
-                Some(low) => Some(LowRendition {
-                    manifest: low.upload_content(&self.publisher).await?,
-                    media_type: low.summary.media_type,
-                }),
-                None => None,
-            };
+        low.take_if(|low| low.playback.is_none() || check_low_rendition(&low.summary, &file.summary).is_err());
+        low.iter_mut().for_each(|low| low.adopt_duration(file.summary.duration));
+        let low_rendition = match low {
+            Some(low) => Some(LowRendition {
+                manifest: low.upload_content(&self.publisher).await?,
+                media_type: low.summary.facts.media_type,
+            }),
+            None => None,
+        };
         let details = ClipDetails {
             low_rendition,
             keeps_low_file: true,
-            media_type: Some(file.summary.media_type).filter(|&media_type| media_type != MediaType::Opaque),
+            media_type: Some(file.summary.facts.media_type).filter(|&media_type| media_type != MediaType::Opaque),
             named_type: clip.named_type.is_none().then_some(MediaType::Opaque),
             ..ClipDetails::default()
         };
         Ok(build_update(clip, manifest, details))
-    }
-
-    /// A clip that was published without a type is most likely a video. Before anything else replaces it, it is read.
-    async fn summarize_stored_file(&self, clip: &Clip, replacement: &MediaFile) -> Result<FileSummary, EditorError> {
-        if clip.named_type.is_some() || replacement.summary.media_type.get_kind() == MediaKind::Video {
-            return Ok(clip.into());
-        }
-        // A damaged file may be replaced by anything.
-        let stored = MediaFile::probe(self.download_clip(clip).await?.path(), self.geometry, None);
-        Ok(stored.map_or(clip.into(), |stored| stored.summary))
     }
 
     pub(crate) async fn download_clip(&self, clip: &Clip) -> Result<NamedTempFile, EditorError> {

@@ -2,14 +2,15 @@
 
 use std::path::PathBuf;
 
-use xorcast_api::{ApiError, VERSION_CONFLICT_TEXT};
+use xorcast_api::{ApiError, ErrorCode};
 use xorcast_coding::ManifestError;
 use xorcast_csv::CsvError;
 use xorcast_media::MediaError;
 use xorcast_origin_client::PublishError;
-use xorcast_proto::{ClipError, MAX_CLIP_COUNT, MAX_TOTAL_POSTER_BYTES, MediaType, format_unknown_clips};
+use xorcast_proto::{ClipError, MAX_CLIP_COUNT, MAX_TOTAL_POSTER_BYTES, format_unknown_clips};
+use xorcast_validation::ValidationError;
 
-use crate::{HlsError, PossibleTruncation};
+use crate::HlsError;
 
 #[derive(Debug, thiserror::Error)]
 pub enum EditorError {
@@ -62,6 +63,8 @@ pub enum EditorError {
     Csv(#[from] CsvError),
     #[error(transparent)]
     Api(#[from] ApiError),
+    #[error(transparent)]
+    Origin(#[from] PublishError),
 }
 
 /// What is wrong with one clip.
@@ -75,30 +78,10 @@ pub enum DraftError {
     Media { path: PathBuf, cause: MediaError },
     #[error("cannot use {} as a poster: {cause}; expected a JPEG, PNG, WebP or GIF image", path.display())]
     Poster { path: PathBuf, cause: image::ImageError },
-    #[error("{} is {new}, but the current version is {current}; choose another ID, or pass --allow-type-change", path.display())]
-    TypeChange { path: PathBuf, current: String, new: String },
-    #[error("its low rendition {} has no video track, but the original has one", .0.display())]
-    LowRenditionWithoutVideo(PathBuf),
-    #[error("its low rendition {} is {low}, but the original is {original}", path.display())]
-    LowRenditionType { path: PathBuf, original: MediaType, low: MediaType },
-    #[error("its low rendition {} lasts {low_s:.1} s, but the original lasts {original_s:.1} s", path.display())]
-    LowRenditionDuration { path: PathBuf, original_s: f64, low_s: f64 },
+    #[error(transparent)]
+    Validation(#[from] ValidationError),
     #[error("{} has changed during the command; repeat the command when the file is complete", .0.display())]
     Changed(PathBuf),
-    #[error(
-        "{cause}, but the current version lasts {current_s:.1} s; if the file is complete, publish a copy without that sign, or take the clip down first"
-    )]
-    Truncated { cause: PossibleTruncation, current_s: f64 },
-    #[error(
-        "{} may be truncated: it does not mark its end, and its bytes are the start of the current version; if the file is complete, convert it to MP4, or take the clip down first",
-        .0.display()
-    )]
-    PrefixOfCurrent(PathBuf),
-    #[error(
-        "{} does not mark its end, and cannot be compared with the current version: {cause}; repeat the command, or take the clip down first",
-        path.display()
-    )]
-    Comparison { path: PathBuf, cause: std::io::Error },
     #[error("cannot write a temporary file: {0}")]
     TemporaryFile(std::io::Error),
     #[error(transparent)]
@@ -110,7 +93,7 @@ pub enum DraftError {
 impl EditorError {
     /// Returns whether a commit changed nothing because another editor had changed one of its clips since the check.
     pub fn is_version_conflict(&self) -> bool {
-        matches!(self, Self::Api(ApiError::Rejected { status: 409, message }) if message.contains(VERSION_CONFLICT_TEXT))
+        matches!(self, Self::Api(ApiError::Rejected { code: Some(ErrorCode::VersionConflict), .. }))
     }
 
     /// Returns a function that adds `clip_id` to an error.

@@ -5,7 +5,7 @@ use std::fs::File;
 use std::io::Read;
 use std::path::Path;
 
-use xorcast_media::identify_media;
+use xorcast_media::{CONTENT_PREFIX_BYTES, has_unread_video_signature, identify_media, is_text};
 use xorcast_proto::{MediaKind, MediaType};
 
 /// Each group is a list of extensions.
@@ -37,23 +37,8 @@ const SKIPPED_SIGNATURES: [&[u8]; 11] = [
 ];
 /// Video containers whose layout `xorcast-media` does not read.
 const UNREAD_VIDEO_EXTENSIONS: [&str; 7] = ["avi", "flv", "mpeg", "mpg", "mxf", "ogv", "wmv"];
-/// Such containers under any name, as an offset and its bytes: AVI, Video CD, FLV, an MPEG program stream, an MPEG video
-/// stream, MXF, Ogg, ASF, RealMedia and NUT.
-const UNREAD_VIDEO_SIGNATURES: [(usize, &[u8]); 10] = [
-    (8, b"AVI LIST"),
-    (8, b"CDXAfmt "),
-    (0, b"FLV\x01"),
-    (0, b"\0\0\x01\xba"),
-    (0, b"\0\0\x01\xb3"),
-    (0, b"\x06\x0e\x2b\x34\x02\x05"),
-    (0, b"OggS\0"),
-    (0, b"\x30\x26\xb2\x75\x8e\x66"),
-    (0, b".RMF"),
-    (0, b"nut/multimedia"),
-];
 /// Extensions of both videos and source code.
 const AMBIGUOUS_EXTENSIONS: [&str; 3] = ["mod", "mts", "ts"];
-const PREFIX_BYTES: u64 = 512;
 
 pub(crate) struct FileFilter {
     /// The names of the video and audio files, with and without their extensions.
@@ -112,18 +97,9 @@ impl FileFilter {
     }
 }
 
-pub(crate) fn has_unread_video_signature(prefix: &[u8]) -> bool {
-    UNREAD_VIDEO_SIGNATURES.iter().any(|&(offset, bytes)| prefix.get(offset..offset + bytes.len()) == Some(bytes))
-}
-
-pub(crate) fn read_prefix(path: &Path) -> std::io::Result<Vec<u8>> {
+fn read_prefix(path: &Path) -> std::io::Result<Vec<u8>> {
     let mut prefix = Vec::new();
-    File::open(path)?.take(PREFIX_BYTES).read_to_end(&mut prefix).map(|_| prefix)
-}
-
-/// A text has a line break, and no control characters but white space.
-pub(crate) fn is_text(prefix: &[u8]) -> bool {
-    prefix.contains(&b'\n') && prefix.iter().all(|byte| !byte.is_ascii_control() || byte.is_ascii_whitespace())
+    File::open(path)?.take(CONTENT_PREFIX_BYTES).read_to_end(&mut prefix).map(|_| prefix)
 }
 
 pub(crate) fn is_unread_video_extension(extension: &str) -> bool {

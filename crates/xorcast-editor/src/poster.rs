@@ -1,64 +1,55 @@
 //! Prepares an image for a feed. Every replica and every phone stores it, so a large one is scaled down.
 
-use std::fs::File;
-use std::io::{BufReader, Cursor};
+use std::io::Cursor;
 use std::path::Path;
 
 use image::codecs::jpeg::JpegEncoder;
-use image::error::DecodingError;
-use image::{DynamicImage, ImageDecoder, ImageError, ImageFormat, ImageReader, ImageResult, Pixel, Rgba, RgbaImage};
+use image::{DynamicImage, ImageFormat, ImageResult, Pixel, Rgba, RgbaImage};
+use moxcms::{ColorProfile, DataColorSpace, Layout};
 use xorcast_api::Poster;
 use xorcast_proto::{MAX_POSTER_BYTES, MediaType};
+use xorcast_validation::{DecodedPoster, MAX_POSTER_SIDE_PIXELS, decode_poster};
 
 /// The longer side of a scaled poster, in pixels: about the width of a phone's feed.
 const SCALED_SIDE_PIXELS: u32 = 640;
-/// An image with a longer side is scaled whatever its file size, because a phone needs 4 bytes per pixel to show it.
-const MAX_SIDE_PIXELS: u32 = 1920;
 /// A scaled poster shrinks further until it has at most this size, at which 1,000 fit in the catalog.
 const MAX_SCALED_BYTES: usize = 40_000;
 const JPEG_QUALITY: u8 = 70;
 
-/// Returns the file unchanged if it is within [`MAX_POSTER_BYTES`] and [`MAX_SIDE_PIXELS`], and otherwise scaled.
+/// Returns the file unchanged if it is within [`MAX_POSTER_BYTES`] and [`MAX_POSTER_SIDE_PIXELS`], and otherwise scaled.
 pub(crate) fn load_poster(path: &Path) -> ImageResult<Poster> {
-    let reader = ImageReader::new(BufReader::new(File::open(path)?)).with_guessed_format()?;
-    let media_type = match reader.format() {
-        Some(ImageFormat::Png) => MediaType::Png,
-        Some(ImageFormat::WebP) => MediaType::WebP,
-        Some(ImageFormat::Gif) => MediaType::Gif,
-        // No other format decodes.
-        _ => MediaType::Jpeg,
-    };
-    let mut decoder = reader.into_decoder()?;
-    image::Limits::default().reserve(decoder.total_bytes())?;
-    let orientation = decoder.orientation()?;
-    let (mut image, data) = (DynamicImage::from_decoder(decoder)?, std::fs::read(path)?);
-    if media_type == MediaType::Jpeg && !has_end_marker(&data) {
-        return Err(ImageError::Decoding(DecodingError::new(ImageFormat::Jpeg.into(), "the file is truncated")));
-    }
+    // Any other file, such as a video, is refused before it is read whole.
+    image::ImageReader::new(std::io::BufReader::new(std::fs::File::open(path)?))
+        .with_guessed_format()?
+        .into_dimensions()?;
+    let data = std::fs::read(path)?;
+    let DecodedPoster { media_type, image, icc_profile } = decode_poster(&data, None)?;
     let side_pixels = image.width().max(image.height());
-    if data.len() <= MAX_POSTER_BYTES && side_pixels <= MAX_SIDE_PIXELS {
+    if data.len() <= MAX_POSTER_BYTES && side_pixels <= MAX_POSTER_SIDE_PIXELS {
         return Ok(Poster { media_type, data: data.into() });
     }
-    image.apply_orientation(orientation);
-    scale_poster(&image, side_pixels.min(SCALED_SIDE_PIXELS))
+    let side_pixels = side_pixels.min(SCALED_SIDE_PIXELS);
+    let scaled = image.thumbnail(side_pixels, side_pixels);
+    let converted = icc_profile.and_then(|profile| convert_to_srgb(&scaled, &profile));
+    encode_poster(converted.unwrap_or_else(|| scaled.into_rgba8()), side_pixels)
 }
 
-/// The JPEG decoder fills a truncated image with gray. The headers are skipped, because a thumbnail has a marker too.
-fn has_end_marker(jpeg: &[u8]) -> bool {
-    const START_OF_SCAN: u8 = 0xda;
-    let mut rest = &jpeg[2..];
-    while let &[0xff, marker, high, low, ..] = rest
-        && marker != START_OF_SCAN
-    {
-        let header_bytes = if marker == 0xff { 1 } else { 2 + usize::from(u16::from_be_bytes([high, low])) };
-        rest = rest.get(header_bytes..).unwrap_or_default();
-    }
-    rest.windows(2).any(|marker| marker == [0xff, 0xd9])
+/// A poster without a profile is sRGB, and a profile alone can exceed [`MAX_SCALED_BYTES`].
+/// Returns `None` for an invalid profile, and for CMYK, which the decoder has converted already.
+fn convert_to_srgb(image: &DynamicImage, icc_profile: &[u8]) -> Option<RgbaImage> {
+    let profile = ColorProfile::new_from_slice(icc_profile).ok()?;
+    let (layout, samples) = match profile.color_space {
+        DataColorSpace::Rgb => (Layout::Rgba, image.to_rgba8().into_raw()),
+        DataColorSpace::Gray if !image.color().has_color() => (Layout::GrayAlpha, image.to_luma_alpha8().into_raw()),
+        _ => return None,
+    };
+    let transform = profile.create_transform_8bit(layout, &ColorProfile::new_srgb(), Layout::Rgba, Default::default());
+    let mut converted = RgbaImage::new(image.width(), image.height());
+    transform.ok()?.transform(&samples, &mut converted).ok().map(|()| converted)
 }
 
-/// Keeps transparency if a PNG file of `side_pixels` is small enough, and otherwise returns a JPEG file.
-fn scale_poster(image: &DynamicImage, mut side_pixels: u32) -> ImageResult<Poster> {
-    let mut pixels = image.thumbnail(side_pixels, side_pixels).into_rgba8();
+/// Keeps transparency if a PNG file is small enough, and otherwise returns a JPEG file of at most `side_pixels`.
+fn encode_poster(mut pixels: RgbaImage, mut side_pixels: u32) -> ImageResult<Poster> {
     if pixels.pixels().any(|pixel| pixel[3] < u8::MAX) {
         let mut data = Vec::new();
         pixels.write_to(&mut Cursor::new(&mut data), ImageFormat::Png)?;
@@ -126,6 +117,19 @@ mod tests {
         let data = encode_image(image::GrayImage::new(4000, 1000), ImageFormat::Png);
         assert!(data.len() < MAX_POSTER_BYTES);
         assert_eq!(convert_poster(&data).unwrap().dimensions(), (640, 160));
+    }
+
+    #[test]
+    fn scaled_poster_has_the_colors_of_its_profile() {
+        use image::ImageEncoder;
+
+        let (mut data, image) = (Vec::new(), image::RgbImage::from_pixel(2000, 100, image::Rgb([80, 160, 60])));
+        let mut encoder = image::codecs::png::PngEncoder::new(&mut data);
+        encoder.set_icc_profile(ColorProfile::new_display_p3().encode().unwrap()).unwrap();
+        image.write_with_encoder(encoder).unwrap();
+        let actual = convert_poster(&data).unwrap().get_pixel(10, 10).0;
+        // The matrix from Display P3 to sRGB gives these values.
+        assert!(actual.iter().zip([37, 162, 39]).all(|(level, expected)| level.abs_diff(expected) <= 4), "{actual:?}");
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
-use xorcast_api::{Clip, Forecast};
+use xorcast_api::{Clip, Forecast, KnownClipIds};
 use xorcast_csv::IdIndex;
 use xorcast_proto::{MediaKind, MediaType};
 
@@ -25,6 +25,7 @@ pub struct Selection {
     pub low_rendition: Option<PathBuf>,
     pub forecast_weight: Option<f64>,
     pub duration: Option<std::time::Duration>,
+    pub allows_shorter: bool,
     /// A CSV file, whose values override the other options.
     pub table: Option<PathBuf>,
 }
@@ -46,15 +47,18 @@ pub fn select_new_clips(paths: &[PathBuf], selection: &Selection) -> Result<NewC
     select_new_clips_with_known_ids(paths, Vec::new(), selection)
 }
 
-/// Like [`select_new_clips`], but a CSV row that has exactly one of `known_ids` keeps that ID.
+/// Like [`select_new_clips`], but an ID gets its spelling in `known_ids`, and a CSV row that has exactly one of them keeps it.
 pub fn select_new_clips_with_known_ids(
     paths: &[PathBuf],
     mut known_ids: Vec<String>,
     selection: &Selection,
 ) -> Result<NewClips, EditorError> {
-    let selection = &selection.resolve_low_rendition()?;
+    let mut selection = selection.resolve_low_rendition()?;
     let stored_ids: BTreeSet<_> = known_ids.iter().cloned().collect();
-    let listings = paths.iter().map(|path| list_path(path)).collect::<Result<Vec<_>, _>>()?;
+    let mut listings = paths.iter().map(|path| list_path(path)).collect::<Result<Vec<_>, _>>()?;
+    let mut spellings = KnownClipIds::new(known_ids.iter().cloned());
+    let listed_ids = listings.iter_mut().flat_map(|listing| &mut listing.clips).map(|(clip_id, _)| clip_id);
+    selection.clip_id.iter_mut().chain(listed_ids).for_each(|clip_id| spellings.resolve_id(clip_id));
     let listed_ids = listings.iter().flat_map(|listing| &listing.clips).map(|(clip_id, _)| clip_id.clone());
     known_ids.extend(selection.clip_id.clone().map_or_else(|| listed_ids.collect(), |clip_id| vec![clip_id]));
     let sources = selection.read_sources(&[], &known_ids)?;
@@ -75,6 +79,7 @@ pub fn select_new_clips_with_known_ids(
         file: Some(file),
         forecast_weight: selection.forecast_weight,
         duration: selection.duration,
+        allows_shorter: Some(selection.allows_shorter),
         ..Draft::default()
     };
     if let Some(option) = selection.find_single_clip_option().filter(|_| files.len() != 1) {
@@ -128,8 +133,11 @@ pub fn select_stored_clips(
         sources.insert(0, vec![Draft::default()]);
         selection.apply_single_clip_options(&mut sources[0][0]);
     }
-    let mut drafts: Vec<_> =
-        catalog.iter().map(|clip| Draft { clip_id: clip.clip_id.clone(), ..Draft::default() }).collect();
+    let allows_shorter = Some(selection.allows_shorter);
+    let mut drafts: Vec<_> = catalog
+        .iter()
+        .map(|clip| Draft { clip_id: clip.clip_id.clone(), allows_shorter, ..Draft::default() })
+        .collect();
     let (indexes, mut unknown_ids) = (CatalogIndex::new(catalog, known_ids), Vec::new());
     for mut values in sources {
         // A row with only a weight changes nothing here, and can name a clip that has been taken down.

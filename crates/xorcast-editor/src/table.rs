@@ -11,7 +11,8 @@ use crate::catalog_index::CatalogIndex;
 use crate::draft::parse_duration;
 use crate::{Draft, EditorError, parse_clock_duration};
 
-pub(crate) const VALUE_COLUMNS: [&str; 5] = ["forecast_weight", "title", "poster", "low_rendition", "duration_s"];
+pub(crate) const VALUE_COLUMNS: [&str; 6] =
+    ["forecast_weight", "title", "poster", "low_rendition", "duration_s", "allow_shorter"];
 
 /// Reads `clip_id` and any of [`VALUE_COLUMNS`]. Paths are relative to the file's directory.
 pub(crate) fn read_drafts(path: &Path, catalog: &[Clip], known_ids: &[String]) -> Result<Vec<Draft>, EditorError> {
@@ -34,6 +35,7 @@ pub(crate) fn read_drafts(path: &Path, catalog: &[Clip], known_ids: &[String]) -
             title,
             forecast_weight: has_weight.then(|| parse_weight(row)).transpose()?,
             duration: duration.transpose().map_err(|error| row.make_error(error))?,
+            allows_shorter: row.parse_field("allow_shorter")?,
             ..Draft::default()
         })
     })?;

@@ -2,8 +2,10 @@
 
 use std::io::{self, Read, Seek};
 
+use xorcast_proto::MediaType;
+
 use crate::zero_runs::find_zero_run;
-use crate::{MAX_PADDING_BYTES, read_range};
+use crate::{MAX_PADDING_BYTES, Media, MediaError, read_range};
 
 const CHUNK_HEADER_BYTES: u64 = 8;
 /// A chunk header and the list's type.
@@ -14,14 +16,28 @@ const INDEX_HEADER_BYTES: usize = 24;
 /// Only this prefix of an OpenDML super index is checked.
 const MAX_INDEX_BYTES: u64 = 1 << 16;
 
-/// Returns the offset at which the data stops, if `file` is an AVI file whose own structure requires more.
+pub(crate) fn has_signature(file: &mut (impl Read + Seek), size_bytes: u64) -> io::Result<bool> {
+    let prefix = read_range(file, 0..size_bytes.min(LIST_HEADER_BYTES))?;
+    Ok(prefix.starts_with(b"RIFF") && prefix.get(8..) == Some(b"AVI "))
+}
+
+pub(crate) fn read_media(file: &mut (impl Read + Seek), size_bytes: u64) -> Result<Media, MediaError> {
+    let mut has_proven_end = false;
+    match find_truncation(file, size_bytes, &mut has_proven_end)? {
+        Some(offset) => Err(MediaError::OpaqueVideo { format: "AVI", offset }),
+        None => Ok(Media { has_proven_end, ..MediaType::Opaque.into() }),
+    }
+}
+
+/// Returns the offset at which the data stops, if the file's own structure requires more. Sets `has_proven_end` if the
+/// chunks reach the stated end of the last `movi` list, and no frame follows it.
 ///
 /// Bytes that are no chunk can be a trailer or padding, so they prove nothing.
-pub(crate) fn find_truncation(file: &mut (impl Read + Seek), size_bytes: u64) -> io::Result<Option<u64>> {
-    let prefix = read_range(file, 0..size_bytes.min(LIST_HEADER_BYTES))?;
-    if !prefix.starts_with(b"RIFF") || prefix.get(8..) != Some(b"AVI ") {
-        return Ok(None);
-    }
+fn find_truncation(
+    file: &mut (impl Read + Seek),
+    size_bytes: u64,
+    has_proven_end: &mut bool,
+) -> io::Result<Option<u64>> {
     // `frames_end` is the stated end of the latest `movi` list, or 0 if it states none.
     let (mut offset, mut frames_end) = (0, None::<u64>);
     while offset < size_bytes {
@@ -57,6 +73,7 @@ pub(crate) fn find_truncation(file: &mut (impl Read + Seek), size_bytes: u64) ->
             return Ok(Some(size_bytes));
         } else {
             offset = end + data_bytes % 2;
+            *has_proven_end = frames_end == Some(offset) || (*has_proven_end && !is_frame);
         }
     }
     Ok(frames_end.is_none().then_some(size_bytes))

@@ -4,6 +4,7 @@
 mod audio_continuity;
 mod audio_only;
 mod avi;
+mod facts;
 mod key_frame;
 mod matroska;
 mod mp4;
@@ -19,7 +20,7 @@ mod zero_runs;
 use std::io::{Read, Seek, SeekFrom};
 use std::time::Duration;
 
-pub use audio_only::has_only_audio;
+pub use facts::{CONTENT_PREFIX_BYTES, ContentClass, FileFacts, has_unread_video_signature, inspect_file, is_text};
 pub use matroska::MatroskaError;
 pub use mp4::{Edit, MAX_INDEX_BOX_BYTES, Mp4Error};
 pub use read_order::ReadOrder;
@@ -41,16 +42,11 @@ pub struct Media {
     pub playback: Option<Playback>,
     /// The file's layout makes some player wait for a large part of it. Remuxing it would help.
     pub has_slow_start: bool,
-    /// The file is a fragmented MP4 file without a stated duration, a complete index or a trailer. It would look the
-    /// same if it had been cut between two fragments. Or it is a Matroska file without a segment size that ends within
-    /// an element, or before its stated duration, or an MPEG-TS file that seems to end within a frame.
-    pub has_unconfirmed_end: bool,
-    /// The file is a Matroska file that states neither its size nor its duration, so a cut between elements leaves no sign.
-    /// Or it is an FLV, ASF, Ogg, MXF or MPEG program stream file that neither states nor marks its end.
-    /// A Matroska file's duration does not count if it has a `last_block_time`.
-    pub has_unstated_length: bool,
-    /// The time of a Matroska file's last block, if only a caption lasts from there to the stated duration.
-    pub last_block_time: Option<Duration>,
+    /// The container states its size or marks its end, so a cut would have been an error. An MPEG-TS file, a Matroska
+    /// file from a pipe, and any format that this crate does not check can have the bytes of a longer file's start.
+    pub has_proven_end: bool,
+    /// An MPEG-TS file has H.264 recovery points, at which a script player cannot start.
+    pub has_open_picture_groups: bool,
     /// The file is an MP4 initialization section, or was cut before its first fragment or whole frame.
     pub has_no_samples: bool,
     /// The file is known to have tracks, of which none is video.
@@ -69,9 +65,8 @@ impl From<MediaType> for Media {
             media_type,
             playback: None,
             has_slow_start: false,
-            has_unconfirmed_end: false,
-            has_unstated_length: false,
-            last_block_time: None,
+            has_proven_end: false,
+            has_open_picture_groups: false,
             has_no_samples: false,
             is_audio_only: false,
             start_offset: Duration::ZERO,
@@ -108,6 +103,8 @@ pub enum MediaError {
     PackedAudio { offset: u64 },
     #[error("the file is truncated or damaged: it is no MPEG-TS, MP4, audio or WebVTT segment")]
     UnknownSegment,
+    #[error("the HLS archive is truncated or damaged: its index does not describe {size_bytes} bytes")]
+    HlsArchive { size_bytes: u64 },
 }
 
 /// Identifies `file` by its leading bytes. `named_type` is what its extension suggests; it only confirms the signatures
@@ -123,10 +120,10 @@ pub fn probe_media(
             matroska::read_media(file, size_bytes, media_type, geometry)
         }
         Signature::Other(MediaType::MpegTs) => transport_stream::read_media(file, size_bytes, geometry),
-        Signature::Other(MediaType::Opaque) => match avi::find_truncation(file, size_bytes)? {
-            Some(offset) => Err(MediaError::OpaqueVideo { format: "AVI", offset }),
-            None => opaque::read_media(file, size_bytes),
-        },
+        Signature::Other(MediaType::Opaque) if avi::has_signature(file, size_bytes)? => {
+            avi::read_media(file, size_bytes)
+        }
+        Signature::Other(MediaType::Opaque) => opaque::read_media(file, size_bytes),
         Signature::Other(media_type) => Ok(media_type.into()),
         Signature::Boxes(media_type) => mp4::read_movie(file, size_bytes, media_type, geometry),
     }

@@ -18,9 +18,8 @@ use crate::{MAX_DURATION, Media, MediaError, ReadOrder};
 const UNKNOWN_SIZE: u64 = (1 << 56) - 1;
 /// Chromium analyzes about 48 frames of H.264 before it plays, which last this long at 24 per second. WebM needs none.
 const ANALYSIS_DURATION: Duration = Duration::from_secs(2);
-/// A stated duration includes the last frame's display time, which the file need not state.
-const DURATION_TOLERANCE: Duration = Duration::from_secs(1);
 const VIDEO_TRACK_TYPE: u64 = 1;
+const AUDIO_TRACK_TYPE: u64 = 2;
 /// A number has at most this many bytes.
 const MAX_NUMBER_BYTES: u64 = 8;
 
@@ -37,6 +36,7 @@ pub enum MatroskaError {
 #[derive(Default)]
 struct Track {
     number: u64,
+    track_type: u64,
     default_frame_duration: Duration,
 }
 
@@ -48,21 +48,20 @@ struct Walker<R> {
     /// The end of the segment, or of the file.
     end: u64,
     is_live_recording: bool,
-    has_video: bool,
     /// The bytes from here on have not been recorded.
     recorded_end: u64,
     tick_ns: u64,
     stated_duration_ticks: f64,
     cluster_ticks: u64,
     first_block_ticks: Option<u64>,
+    /// The latest time of a block that counts for the duration.
     last_time: Duration,
     tracks: Vec<Track>,
-    last_block_track_number: u64,
-    last_block_duration: Option<Duration>,
-    /// `None` in a block group until its block has been read.
-    last_block_time: Option<Duration>,
-    /// The latest end of a block that states its duration, as a caption does.
-    caption_end_time: Duration,
+    /// The duration that the last such block or its track states, or zero.
+    last_frame_duration: Duration,
+    /// What a block group has stated so far. Its duration can precede or follow its block.
+    group_has_frame: bool,
+    group_duration: Option<Duration>,
 }
 
 /// A file of one frame has no playback.
@@ -79,7 +78,6 @@ pub(crate) fn read_media(
         analysis_duration: if media_type == MediaType::WebM { Duration::ZERO } else { ANALYSIS_DURATION },
         end: size_bytes,
         is_live_recording: false,
-        has_video: false,
         recorded_end: 0,
         tick_ns: TimestampScale::default().0,
         stated_duration_ticks: 0.0,
@@ -87,10 +85,9 @@ pub(crate) fn read_media(
         first_block_ticks: None,
         last_time: Duration::ZERO,
         tracks: Vec::new(),
-        last_block_track_number: 0,
-        last_block_duration: None,
-        last_block_time: None,
-        caption_end_time: Duration::ZERO,
+        last_frame_duration: Duration::ZERO,
+        group_has_frame: false,
+        group_duration: None,
     };
     let mut position = 0;
     while position < walker.end {
@@ -104,30 +101,25 @@ pub(crate) fn read_media(
     let first_ticks = walker.first_block_ticks.ok_or(MatroskaError::NoFrames)?;
     let stated_s = (walker.stated_duration_ticks - first_ticks as f64) * walker.tick_ns as f64 * 1e-9;
     let stated_duration = Duration::try_from_secs_f64(stated_s).unwrap_or_default();
-    let end_time = walker.last_time + walker.get_last_frame_duration();
-    let is_early = |time| stated_duration.saturating_sub(time) > DURATION_TOLERANCE;
-    let is_short = is_early(end_time.max(walker.caption_end_time));
-    let ends_with_caption = is_early(end_time) && !is_short && position >= walker.end;
-    let has_unconfirmed_end = walker.is_live_recording && (position < walker.end || is_short);
-    let duration = if has_unconfirmed_end { walker.last_time } else { stated_duration.max(walker.last_time) };
-    let is_valid = !duration.is_zero() && duration <= MAX_DURATION;
+    // On a pipe, ffmpeg states the duration of its input. Any stated duration includes the subtitles.
+    let is_stated_duration_usable = !stated_duration.is_zero()
+        && !walker.is_live_recording
+        && walker.tracks.iter().all(|track| walker.counts_for_duration(track));
+    let duration = match is_stated_duration_usable {
+        true => stated_duration.max(walker.last_time),
+        false => walker.last_time.saturating_add(walker.last_frame_duration),
+    };
+    let is_valid = !walker.last_time.max(stated_duration).is_zero() && !duration.is_zero() && duration <= MAX_DURATION;
     let playback = is_valid.then(|| walker.order.build_playback(geometry, duration).0);
-    let has_unstated_length = walker.is_live_recording && (stated_duration.is_zero() || ends_with_caption);
-    Ok(Media {
-        playback,
-        has_unconfirmed_end,
-        has_unstated_length,
-        last_block_time: ends_with_caption.then_some(walker.last_time),
-        is_audio_only: !walker.has_video,
-        ..media_type.into()
-    })
+    let is_audio_only = walker.tracks.iter().all(|track| track.track_type != VIDEO_TRACK_TYPE);
+    Ok(Media { playback, has_proven_end: !walker.is_live_recording, is_audio_only, ..media_type.into() })
 }
 
 impl<R: Read + Seek> Walker<R> {
-    /// Returns the duration that the last block or its track states, or zero.
-    fn get_last_frame_duration(&self) -> Duration {
-        let track = self.tracks.iter().find(|track| track.number == self.last_block_track_number);
-        self.last_block_duration.or(track.map(|track| track.default_frame_duration)).unwrap_or_default()
+    /// Subtitles and metadata count only in a file without video or audio.
+    fn counts_for_duration(&self, track: &Track) -> bool {
+        let is_media = |track: &Track| matches!(track.track_type, VIDEO_TRACK_TYPE | AUDIO_TRACK_TYPE);
+        is_media(track) || !self.tracks.iter().any(is_media)
     }
 
     /// Reads the element at `start`, where the reader is. Returns the position of the next element or first child.
@@ -142,7 +134,7 @@ impl<R: Read + Seek> Walker<R> {
         }
         let is_number = *header.size <= MAX_NUMBER_BYTES;
         if matches!(header.id, BlockGroup::ID | SimpleBlock::ID) {
-            (self.last_block_time, self.last_block_duration) = (None, None);
+            (self.group_has_frame, self.group_duration) = (false, None);
         } else if header.id == TrackEntry::ID {
             self.tracks.push(Track::default());
         }
@@ -168,15 +160,17 @@ impl<R: Read + Seek> Walker<R> {
             }
             BlockDuration::ID if is_number => {
                 let ticks = BlockDuration::read_element(&header, &mut self.reader).map_err(wrap_error)?.0;
-                self.last_block_duration = Some(Duration::from_nanos(ticks.saturating_mul(self.tick_ns)));
+                self.group_duration = Some(Duration::from_nanos(ticks.saturating_mul(self.tick_ns)));
             }
             Tracks::ID | TrackEntry::ID => {
                 self.order.record_header(start..end, Duration::ZERO);
                 return Ok(body_start);
             }
             TrackType::ID if is_number => {
-                self.has_video |=
-                    TrackType::read_element(&header, &mut self.reader).map_err(wrap_error)?.0 == VIDEO_TRACK_TYPE;
+                let track_type = TrackType::read_element(&header, &mut self.reader).map_err(wrap_error)?.0;
+                if let Some(track) = self.tracks.last_mut() {
+                    track.track_type = track_type;
+                }
                 self.recorded_end = end;
             }
             TimestampScale::ID if is_number => {
@@ -190,11 +184,15 @@ impl<R: Read + Seek> Walker<R> {
                 self.cluster_ticks = Timestamp::read_element(&header, &mut self.reader).map_err(wrap_error)?.0;
             }
             SimpleBlock::ID | Block::ID => {
-                let time = self.read_block_time().map_err(wrap_error)?;
+                let (track_number, time) = self.read_block_header().map_err(wrap_error)?;
                 let read_time = if time <= self.analysis_duration { Duration::ZERO } else { time };
                 self.order.record_samples(self.recorded_end..end, |_| read_time);
-                (self.recorded_end, self.last_time) = (end, self.last_time.max(time));
-                self.last_block_time = Some(time);
+                self.recorded_end = end;
+                let track = self.tracks.iter().find(|track| track.number == track_number);
+                if track.is_none_or(|track| self.counts_for_duration(track)) {
+                    self.last_frame_duration = track.map(|track| track.default_frame_duration).unwrap_or_default();
+                    (self.last_time, self.group_has_frame) = (self.last_time.max(time), true);
+                }
             }
             Void::ID => self.recorded_end = end,
             // Only the segment's children have IDs of 4 bytes. A player reads the cues and tags when it opens the file.
@@ -204,8 +202,8 @@ impl<R: Read + Seek> Walker<R> {
             }
             _ => {}
         }
-        if let Some((time, duration)) = self.last_block_time.zip(self.last_block_duration) {
-            self.caption_end_time = self.caption_end_time.max(time + duration);
+        if let Some(duration) = self.group_duration.filter(|_| self.group_has_frame) {
+            self.last_frame_duration = duration;
         }
         let position = self.reader.stream_position()?;
         self.reader.seek_relative(end as i64 - position as i64)?;
@@ -213,12 +211,12 @@ impl<R: Read + Seek> Walker<R> {
     }
 
     /// A block starts with its track number and its time relative to the cluster.
-    fn read_block_time(&mut self) -> mkv_element::Result<Duration> {
+    fn read_block_header(&mut self) -> mkv_element::Result<(u64, Duration)> {
         let mut relative_ticks = [0; 2];
-        self.last_block_track_number = *VInt64::read_from(&mut self.reader)?;
+        let track_number = *VInt64::read_from(&mut self.reader)?;
         self.reader.read_exact(&mut relative_ticks)?;
         let ticks = self.cluster_ticks.saturating_add_signed(i16::from_be_bytes(relative_ticks).into());
         let elapsed_ticks = ticks.saturating_sub(*self.first_block_ticks.get_or_insert(ticks));
-        Ok(Duration::from_nanos(elapsed_ticks.saturating_mul(self.tick_ns)))
+        Ok((track_number, Duration::from_nanos(elapsed_ticks.saturating_mul(self.tick_ns))))
     }
 }

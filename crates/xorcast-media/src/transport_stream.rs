@@ -32,10 +32,10 @@ const NULL_PACKET_ID: u16 = 0x1fff;
 const COUNTER_MODULUS: u32 = 16;
 /// The headers that tell the type of a frame are within this many of its first bytes.
 const MAX_FRAME_HEADER_BYTES: usize = 4 << 10;
-/// The length that a PES packet states excludes these bytes.
-const PES_PREFIX_BYTES: usize = 6;
 /// VC-1 and VC-2 video share this stream ID with Blu-ray audio.
 const EXTENDED_STREAM_ID: u8 = 0xfd;
+const PRIVATE_STREAM_ID: u8 = 0xbd;
+const METADATA_STREAM_ID: u8 = 0xfc;
 const VC2_START_CODE: &[u8] = b"BBCD";
 const READ_BUFFER_BYTES: usize = 256 << 10;
 
@@ -43,6 +43,8 @@ const READ_BUFFER_BYTES: usize = 256 << 10;
 #[derive(Default)]
 struct Timeline {
     is_video: bool,
+    /// The stream has subtitles or metadata, which do not count for the duration.
+    is_text: bool,
     last_timestamp: u64,
     /// The last step of at most [`MAX_STEP_TICKS`].
     step_ticks: u64,
@@ -67,12 +69,7 @@ struct Timeline {
     /// The continuity counters.
     counter: Counter,
     is_last_packet_stuffed: bool,
-    stuffed_packet_count: usize,
     last_packet_offset: u64,
-    /// The bytes that the last PES packet lacks, if it states its length.
-    missing_pes_bytes: Option<usize>,
-    /// Another elementary stream has had a packet within one of this stream's PES packets.
-    is_interleaved: bool,
     /// The offsets of the packets before and after each step that seems to be a gap of all streams.
     gaps: Vec<(u64, u64)>,
     /// Empty for video.
@@ -135,15 +132,6 @@ impl Timeline {
         }
     }
 
-    /// Returns whether the last PES packet has its stated length, or precedes a whole one of another stream in a file
-    /// whose PES packets are contiguous.
-    fn has_confirmed_end(&self, timelines: &BTreeMap<u16, Self>) -> bool {
-        let has_stated_length = |timeline: &Self| timeline.missing_pes_bytes == Some(0);
-        let ends_later = |other: &&Self| other.last_packet_offset > self.last_packet_offset && other.points.len() > 1;
-        has_stated_length(self)
-            || (!self.is_interleaved && timelines.values().filter(ends_later).any(has_stated_length))
-    }
-
     /// Returns whether the last timestamp follows that of `other`, allowing for wraparound.
     fn has_later_timestamp(&self, other: &Self) -> bool {
         subtract_timestamps(other.last_timestamp, self.last_timestamp) > Timestamp::MAX.value() / 2
@@ -161,7 +149,8 @@ impl Timeline {
     /// Returns the stream that gives the file its duration: this one, unless another outlasts it by more than the skew.
     fn select_longest<'a>(&'a self, timelines: &'a BTreeMap<u16, Self>) -> &'a Self {
         let is_longer = |other: &&Self| convert_ticks(other.get_last_ticks()) > self.get_duration() + MAX_STREAM_SKEW;
-        timelines.values().max_by_key(|other| other.get_last_ticks()).filter(is_longer).unwrap_or(self)
+        let media_streams = timelines.values().filter(|other| !other.is_text);
+        media_streams.max_by_key(|other| other.get_last_ticks()).filter(is_longer).unwrap_or(self)
     }
 }
 
@@ -253,11 +242,10 @@ pub(crate) fn read_media(
     let (timelines, empty) = (read_timelines(file, size_bytes)?, Timeline::default());
     let timeline =
         timelines.values().max_by_key(|timeline| (timeline.is_video, timeline.points.len())).unwrap_or(&empty);
-    let is_last_frame_whole = timeline.is_last_packet_stuffed || timeline.has_confirmed_end(&timelines);
     let (longest, is_audio_only) =
         (timeline.select_longest(&timelines), !timeline.is_video && !timeline.points.is_empty());
-    let is_still_with_audio = is_last_frame_whole
-        && timelines.values().any(|other| !other.get_duration().is_zero() && other.has_later_timestamp(timeline));
+    let is_still_with_audio =
+        timelines.values().any(|other| !other.get_duration().is_zero() && other.has_later_timestamp(timeline));
     // A longer file without a timestamp can be scrambled.
     let has_no_samples = timeline.get_duration().is_zero()
         && !is_still_with_audio
@@ -275,12 +263,12 @@ pub(crate) fn read_media(
         start = end;
     }
     order.record_header(size_bytes.saturating_sub(DURATION_PROBE_BYTES)..size_bytes, Duration::ZERO);
+    let seek_points = collect_seek_points(&timelines);
     Ok(Media {
-        playback: Some(collect_seek_points(&timelines).add_to_playback(order.build_playback(geometry, duration).0)),
+        has_open_picture_groups: !seek_points.recovery_points.is_empty(),
+        playback: Some(seek_points.add_to_playback(order.build_playback(geometry, duration).0)),
         frames_duration: Some(convert_ticks(timeline.frame_ticks + timeline.step_ticks))
             .filter(|duration| !duration.is_zero()),
-        // Some multiplexers pad the payload instead.
-        has_unconfirmed_end: !is_last_frame_whole && 2 * timeline.stuffed_packet_count > timeline.points.len(),
         is_audio_only,
         ..MediaType::MpegTs.into()
     })
@@ -306,7 +294,7 @@ fn scan_packets(
     file.seek(SeekFrom::Start(prefix_bytes))?;
     let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, file);
     let (mut timelines, mut offset, mut bytes) = (BTreeMap::<_, Timeline>::new(), prefix_bytes, [0; Packet::SIZE]);
-    let (mut table_offset, mut previous_pid) = (0, None);
+    let mut table_offset = 0;
     // The continuity counters skip at the joint of two recordings.
     let (mut counters, mut counter_gap_offset) = (BTreeMap::new(), 0);
     while offset + Packet::SIZE as u64 <= size_bytes {
@@ -339,6 +327,7 @@ fn scan_packets(
             timeline.gaps.extend(is_gap.then_some((timeline.last_packet_offset, offset)));
             if timeline.points.is_empty() {
                 timeline.counter.first = packet.continuity_counter().count().into();
+                timeline.is_text = is_text_pes(payload);
             }
             timeline.is_video = is_video_pes(payload);
             if !timeline.is_video {
@@ -364,18 +353,13 @@ fn scan_packets(
         if let Some(timeline) = timelines.get_mut(&packet.pid().into())
             && let Some(payload) = packet.payload()
         {
-            if packet.payload_unit_start_indicator() {
-                timeline.missing_pes_bytes = read_pes_size(payload);
-            } else {
-                timeline.is_interleaved |= previous_pid != Some(packet.pid());
+            if !packet.payload_unit_start_indicator() {
                 timeline.classify_frame(payload);
                 timeline.audio.append_payload(payload);
             }
-            timeline.missing_pes_bytes = timeline.missing_pes_bytes.and_then(|count| count.checked_sub(payload.len()));
-            (timeline.last_packet_offset, previous_pid) = (offset, Some(packet.pid()));
+            timeline.last_packet_offset = offset;
             timeline.counter.next = (u32::from(packet.continuity_counter().count()) + 1) % COUNTER_MODULUS;
             timeline.is_last_packet_stuffed = has_stuffing(&bytes);
-            timeline.stuffed_packet_count += usize::from(timeline.is_last_packet_stuffed);
         }
         // A prefix can have the value of a sync byte.
         reader.seek_relative(prefix_bytes as i64)?;
@@ -395,11 +379,13 @@ fn is_video_pes(payload: &[u8]) -> bool {
     matches!(payload[3], 0xe0..=0xef) || (payload[3] == EXTENDED_STREAM_ID && has_video_start_code)
 }
 
-/// Returns the bytes of the PES packet that starts in `payload`. Video need not state them.
-fn read_pes_size(payload: &[u8]) -> Option<usize> {
-    let &[_, high, low] = payload.strip_prefix(&START_CODE_PREFIX)?.first_chunk()?;
-    let length = usize::from(u16::from_be_bytes([high, low]));
-    (length != 0).then_some(PES_PREFIX_BYTES + length)
+/// Recognizes DVB subtitles, teletext and timed ID3 tags, which share their stream ID with AC-3 audio.
+fn is_text_pes(payload: &[u8]) -> bool {
+    let has_text_header = matches!(
+        skip_pes_header(payload),
+        [0x20, 0x00, 0x0f, ..] | [0x10..=0x1f, 0x02 | 0x03 | 0xff, 0x2c, ..] | [b'I', b'D', b'3', ..]
+    );
+    payload[3] == METADATA_STREAM_ID || (payload[3] == PRIVATE_STREAM_ID && has_text_header)
 }
 
 /// Returns the decode time, and the ticks from then to the presentation.

@@ -20,13 +20,6 @@ pub enum PublishError {
     SingleCopy { causes: Vec<String> },
     #[error("no origin sent the clip: {}", causes.join("; "))]
     Download { causes: Vec<String> },
-}
-
-impl PublishError {
-    /// Returns whether a download has failed because each origin has answered that it has no intact copy.
-    pub fn is_clip_lost(&self) -> bool {
-        let texts = [crate::protocol::MISSING_CLIP_TEXT, crate::protocol::DAMAGED_CLIP_TEXT];
-        let is_loss = |cause: &String| texts.iter().any(|text| cause.contains(text));
-        matches!(self, Self::Download { causes } if causes.iter().all(is_loss))
-    }
+    #[error("no origin could inspect the files: {}", causes.join("; "))]
+    Inspection { causes: Vec<String> },
 }

@@ -4,6 +4,7 @@ mod content;
 mod error;
 mod fetch;
 mod fill;
+mod inspection;
 pub mod protocol;
 mod transfer;
 
@@ -11,4 +12,5 @@ pub use content::*;
 pub use error::*;
 pub use fetch::*;
 pub use fill::*;
+pub use inspection::*;
 pub use transfer::*;

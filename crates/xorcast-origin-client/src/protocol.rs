@@ -7,10 +7,6 @@ use xorcast_api::ErrorBody;
 use xorcast_coding::format_hash;
 use xorcast_proto::{FillGrant, Geometry, Hash, PieceIndex, Playback, Signed, cbor};
 
-/// The start of an origin's error message for a clip that it does not store.
-pub const MISSING_CLIP_TEXT: &str = "the origin does not have clip";
-/// The start of an origin's error message for a clip whose file is damaged.
-pub const DAMAGED_CLIP_TEXT: &str = "the stored copy of clip";
 /// Limit on an `OriginRequest`: 65,536 piece indexes of 3 bytes, and an authorization.
 pub const MAX_REQUEST_BYTES: usize = 200_000;
 /// Limit on an `OriginResponse`. The largest piece has 1,376,256 bytes.

@@ -18,7 +18,7 @@ use xorcast_net::{Address, ClusterConfig, ConfigError, ServerRole, Token, build_
 use xorcast_proto::{Geometry, Hash, Manifest, Playback, Signed};
 
 use crate::protocol::{UPLOAD_CHECK_PATH, format_clip_path, format_playback_header, send_request};
-use crate::{ClipContent, PublishError};
+use crate::{ClipContent, Inspection, InspectionQuery, PublishError, inspect_files};
 
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(3600);
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
@@ -147,16 +147,6 @@ impl Publisher {
     /// Writes the published file of `clip` to `output_path`. Outside the placement phase, only the origin with the cap
     /// lease sends it, so each attempt continues where the previous one has ended.
     pub async fn download_clip(&self, clip: &Clip, output_path: &Path) -> Result<(), PublishError> {
-        self.download_prefix(clip, output_path, u64::MAX).await
-    }
-
-    /// Like [`Self::download_clip`], but ends, without a check of the hash, once it has at least `prefix_bytes`.
-    pub async fn download_prefix(
-        &self,
-        clip: &Clip,
-        output_path: &Path,
-        prefix_bytes: u64,
-    ) -> Result<(), PublishError> {
         let describe_error = |cause| format!("cannot write {}: {cause}", output_path.display());
         let file = File::create(output_path).await;
         let file = file.map_err(|cause| PublishError::Download { causes: vec![describe_error(cause)] })?;
@@ -165,7 +155,7 @@ impl Publisher {
         loop {
             let (mut causes, is_last_round) = (Vec::new(), output.grown_at.elapsed() >= RESTART_TIMEOUT);
             for address in self.addresses.iter() {
-                let download = self.download_from_origin(address, clip, prefix_bytes, &mut output, describe_error);
+                let download = self.download_from_origin(address, clip, &mut output, describe_error);
                 let is_stored = AtomicBool::new(false);
                 let probe = self.wait_until_unresponsive(address, &is_stored);
                 match tokio::select! { result = download => result, cause = probe => Err(cause) } {
@@ -184,7 +174,6 @@ impl Publisher {
         &self,
         address: &Address,
         clip: &Clip,
-        prefix_bytes: u64,
         output: &mut PartialFile,
         describe_error: impl Fn(io::Error) -> String,
     ) -> Result<(), String> {
@@ -197,9 +186,6 @@ impl Publisher {
         output.file.seek(SeekFrom::Start(output.hasher.count())).await.map_err(&describe_error)?;
         while let Some(chunk) = response.chunk().await.map_err(|error| error.to_string())? {
             output.append_chunk(&chunk).await.map_err(&describe_error)?;
-            if output.hasher.count() >= prefix_bytes {
-                return output.file.set_len(output.hasher.count()).await.map_err(describe_error);
-            }
         }
         match *output.hasher.finalize().as_bytes() {
             actual if actual == clip.clip_hash => {
@@ -209,6 +195,18 @@ impl Publisher {
                 output.hasher.reset();
                 Err(ManifestError::ClipHashMismatch { expected: clip.clip_hash, actual }.to_string())
             }
+        }
+    }
+
+    /// Like [`inspect_files`], but waits for an origin that restarts.
+    pub async fn inspect_files(&self, queries: &[InspectionQuery]) -> Result<Vec<Inspection>, PublishError> {
+        let mut first_failed_at = None;
+        loop {
+            match inspect_files(&self.http_client, &self.addresses, queries).await {
+                Err(_) if first_failed_at.get_or_insert_with(Instant::now).elapsed() < RESTART_TIMEOUT => {}
+                result => return result,
+            }
+            tokio::time::sleep(RETRY_INTERVAL).await;
         }
     }
 

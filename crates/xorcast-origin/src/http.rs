@@ -13,6 +13,7 @@ use futures_util::StreamExt;
 use tokio::sync::oneshot;
 use xorcast_api::{ORIGIN_MEMORY_PATH, OriginMemory, Phase, RETENTION_PATH, REVOKED_TOKENS_PATH};
 use xorcast_net::{NODE_REPORT_PATH, NodeReport, Scope, classify_request, get_timestamp, has_same_protocol};
+use xorcast_origin_client::INSPECTIONS_PATH;
 use xorcast_origin_client::protocol::UPLOAD_CHECK_PATH;
 use xorcast_origin_core::{LeaseRequest, PhoneContact};
 
@@ -20,6 +21,7 @@ use crate::context::Context;
 use crate::download::pace_download;
 use crate::free_responses::get_connection;
 use crate::http_error::HttpError;
+use crate::inspection::post_inspections;
 use crate::pacer::{Command, LEASE_PATH};
 use crate::retained_clips::{STORED_FILES_PATH, list_stored_files, restart_retention};
 use crate::{fill, upload};
@@ -60,6 +62,7 @@ pub fn build_router(context: Arc<Context>, origin_index: u8, token: &xorcast_net
         .route("/v1/clips/{hash}", get_clip.put(upload::put_clip))
         .route("/v1/clips/{hash}/{resource}/{piece_list}", get(fill::get_fill))
         .route(RETENTION_PATH, post(restart_retention).layer(DefaultBodyLimit::max(MAX_HASH_LIST_BYTES)))
+        .route(INSPECTIONS_PATH, post(post_inspections).layer(DefaultBodyLimit::max(2 * MAX_HASH_LIST_BYTES)))
         .route(xorcast_api::COPIES_PATH, post(crate::retained_clips::copy_files))
         .route_layer(from_fn_with_state(context.clone(), abort_at_revocation))
         .route(UPLOAD_CHECK_PATH, get(upload::check_editor))

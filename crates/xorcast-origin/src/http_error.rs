@@ -36,7 +36,8 @@ impl HttpError {
 
 impl IntoResponse for HttpError {
     fn into_response(self) -> Response {
-        (self.status, [(header::CACHE_CONTROL, "no-store")], Json(ErrorBody { error: self.message })).into_response()
+        (self.status, [(header::CACHE_CONTROL, "no-store")], Json(ErrorBody { error: self.message, code: None }))
+            .into_response()
     }
 }
 

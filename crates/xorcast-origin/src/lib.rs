@@ -19,6 +19,7 @@ mod free_responses;
 mod http;
 mod http_error;
 mod ingest;
+mod inspection;
 mod inventory;
 mod library;
 mod library_source;

@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
 use xorcast_coding::{format_hash, hash_encoding};
 use xorcast_net::Address;
+use xorcast_origin_client::Inspection;
 use xorcast_origin_client::protocol::{format_clip_path, parse_playback_header, send_request};
 use xorcast_proto::{Geometry, Hash, MAX_SEGMENTS, Manifest, PieceIndex};
 
@@ -36,6 +37,8 @@ const MIN_IDLE_TIME: Duration = Duration::from_millis(100);
 pub struct Library {
     pub store: Store,
     pub inventory: Arc<Inventory>,
+    /// The results for files without a name, by encoding hash.
+    pub inspections: Mutex<FxHashMap<Hash, Inspection>>,
     /// Beyond this, the least recently used clip is closed.
     pub max_open_clips: usize,
     geometry: Geometry,
@@ -75,6 +78,7 @@ impl Library {
         Self {
             store,
             inventory: Arc::default(),
+            inspections: Mutex::default(),
             max_open_clips: MAX_OPEN_CLIPS.min(xorcast_net::raise_file_limit() / FILE_LIMIT_PER_CLIP).max(1) as usize,
             geometry,
             http_client,
@@ -133,6 +137,7 @@ impl Library {
     pub fn remove_clip(&self, encoding_hash: &Hash) -> Result<(), StoreError> {
         self.store.remove_clip(encoding_hash)?;
         lock_mutex(&self.slots).remove(encoding_hash);
+        lock_mutex(&self.inspections).remove(encoding_hash);
         self.inventory.remove_clip(encoding_hash);
         Ok(())
     }

@@ -5,7 +5,6 @@ use std::path::{Path, PathBuf};
 
 use rustix::io::Errno;
 use xorcast_coding::format_hash;
-use xorcast_origin_client::protocol::{DAMAGED_CLIP_TEXT, MISSING_CLIP_TEXT};
 use xorcast_proto::{Hash, StripeIndex};
 
 #[derive(Debug, thiserror::Error)]
@@ -18,9 +17,9 @@ pub enum StoreError {
     NotAStore(PathBuf),
     #[error("another process has {} open", .0.display())]
     Locked(PathBuf),
-    #[error("{MISSING_CLIP_TEXT} {}", format_hash(.0))]
+    #[error("the origin does not have clip {}", format_hash(.0))]
     Missing(Hash),
-    #[error("{DAMAGED_CLIP_TEXT} {} is damaged: {}", format_hash(.0), .1)]
+    #[error("the stored copy of clip {} is damaged: {}", format_hash(.0), .1)]
     Damaged(Hash, Damage),
     #[error("cannot use a temporary file: {0}")]
     Scratch(io::Error),

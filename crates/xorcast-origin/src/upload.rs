@@ -10,6 +10,7 @@ use axum::response::{IntoResponse, Response};
 use futures_util::stream::{self, StreamExt};
 use xorcast_coding::{ManifestError, hash_encoding};
 use xorcast_net::Scope;
+use xorcast_origin_client::Inspection;
 use xorcast_origin_client::protocol::{format_playback_header, parse_playback_header};
 use xorcast_proto::{Hash, Manifest, Playback, Signed};
 
@@ -18,9 +19,12 @@ use crate::context::Context;
 use crate::disk_monitor::DiskFault;
 use crate::http_error::{HttpError, parse_path_hash};
 use crate::ingest::receive_content;
-use crate::run_blocking;
+use crate::inspection::inspect_content;
+use crate::surveyor::Survey;
+use crate::{lock_mutex, run_blocking};
 
 /// Stores a clip durably and returns its signed manifest. Repeating an upload replaces a damaged copy.
+/// A truncated or damaged container gets no manifest, so it cannot be published.
 ///
 /// The body is read at once, whatever else the origin does: a client's TCP gives up on a window that stays closed.
 pub async fn put_clip(
@@ -53,8 +57,17 @@ async fn store_upload(
     if draft.clip_hash != clip_hash {
         return Err(ManifestError::ClipHashMismatch { expected: clip_hash, actual: draft.clip_hash }.into());
     }
-    context.collector.record_upload(&hash_encoding(&draft));
+    let (encoding_hash, inspection) = (hash_encoding(&draft), inspect_content(&draft, content.clone(), None).await?);
+    // An earlier release can have published such a file, and an upload must still repair it.
+    let is_published = |survey: Arc<Survey>| survey.catalog.iter().any(|clip| clip.encoding_hash == encoding_hash);
+    if let Inspection::Invalid(cause) = &inspection
+        && !context.surveyor.get_survey().is_some_and(is_published)
+    {
+        return Err(HttpError::new(StatusCode::UNPROCESSABLE_ENTITY, cause));
+    }
+    context.collector.record_upload(&encoding_hash);
     let file = library.store_clip(draft, content).await?;
+    lock_mutex(&library.inspections).insert(encoding_hash, inspection);
     context.disk_monitor.record_stored_clip();
     Ok(context.signing_key.sign(file.manifest))
 }

@@ -36,7 +36,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
 pub enum ApiError {
     /// A retry would fail too.
     #[error("the coordinator rejected the request with status {status}: {message}")]
-    Rejected { status: u16, message: String },
+    Rejected { status: u16, message: String, code: Option<ErrorCode> },
     /// A write may or may not have taken effect. `causes` has one element per replica that was tried.
     #[error("no coordinator replica answered: {}", causes.join("; "))]
     Unavailable { causes: Vec<String> },
@@ -67,6 +67,7 @@ pub struct ApiClient {
     retry_timeout: Duration,
     wait_timeout: Duration,
     allows_single_copy: bool,
+    overrides: crate::Overrides,
     report_wait: Arc<dyn Fn(&str) + Send + Sync>,
 }
 
@@ -82,6 +83,7 @@ impl ApiClient {
             retry_timeout: DEFAULT_RETRY_TIMEOUT,
             wait_timeout: DEFAULT_WAIT_TIMEOUT,
             allows_single_copy: false,
+            overrides: crate::Overrides::default(),
             report_wait: Arc::new(|_| ()),
         }
     }
@@ -105,6 +107,10 @@ impl ApiClient {
     /// For a caller that has counted the copies of its uploads, or accepts one. The replicas then do not count them.
     pub fn allow_single_copy(self) -> Self {
         Self { allows_single_copy: true, ..self }
+    }
+
+    pub fn with_overrides(self, overrides: crate::Overrides) -> Self {
+        Self { overrides, ..self }
     }
 
     async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ApiError> {
@@ -131,7 +137,9 @@ impl ApiClient {
             true => add_body(request),
             false => add_body(request)
                 .header(IDEMPOTENCY_KEY_HEADER, &key)
-                .header(crate::SINGLE_COPY_HEADER, self.allows_single_copy.to_string()),
+                .header(crate::SINGLE_COPY_HEADER, self.allows_single_copy.to_string())
+                .header(crate::ALLOW_SHORTER_HEADER, self.overrides.allows_shorter.to_string())
+                .header(crate::ALLOW_TYPE_CHANGE_HEADER, self.overrides.allows_type_change.to_string()),
         };
         loop {
             match self.send_to_any_replica(&method, path, &add_body).await {
@@ -229,10 +237,11 @@ async fn send_once(request: RequestBuilder) -> Result<Response, ApiError> {
     }
     let authority = response.url().authority().to_owned();
     let is_waiting = response.headers().contains_key(reqwest::header::RETRY_AFTER);
-    let message = response.json().await.map_or_else(|_| status.to_string(), |body: ErrorBody| body.error);
+    let ErrorBody { error: message, code } =
+        response.json().await.unwrap_or_else(|_| ErrorBody { error: status.to_string(), code: None });
     Err(match status {
         StatusCode::SERVICE_UNAVAILABLE if is_waiting => ApiError::Waiting { message },
         StatusCode::SERVICE_UNAVAILABLE => ApiError::Unavailable { causes: vec![format!("{authority}: {message}")] },
-        _ => ApiError::Rejected { status: status.as_u16(), message },
+        _ => ApiError::Rejected { status: status.as_u16(), message, code },
     })
 }

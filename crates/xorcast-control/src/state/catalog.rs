@@ -70,6 +70,10 @@ impl super::VenueState {
         self.catalog.clips.keys().cloned().collect()
     }
 
+    pub fn check_expected_versions(&self, publications: &[Publication]) -> Result<(), CommandError> {
+        publications.iter().try_for_each(|publication| self.catalog.check_expected_version(publication))
+    }
+
     /// Maps the ID of each clip that has ever been taken down to the version that its last takedown removed.
     pub fn list_takedowns(&self) -> BTreeMap<String, u32> {
         let clips = self.catalog.clips.iter().filter(|(_, clip)| clip.taken_down_version > 0);

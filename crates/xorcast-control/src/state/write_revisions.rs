@@ -98,10 +98,15 @@ fn list_targets(command: &Command) -> Vec<Target> {
         Command::SetPeering(_) => vec![Target::Peering],
         Command::ImportSeats(_) => vec![Target::Seats],
         Command::SetConfig { .. } => vec![Target::Config],
-        Command::Publish(clips) => clips.iter().map(|clip| Target::Clip(clip.clip_id.clone())).collect(),
-        Command::UpdateClips(clips) => clips.iter().map(|clip| Target::Clip(clip.clip_id.clone())).collect(),
-        Command::SetForecast(clips) => clips.iter().map(|clip| Target::Clip(clip.clip_id.clone())).collect(),
-        Command::TakeDown { clip_ids } => clip_ids.iter().cloned().map(Target::Clip).collect(),
+        Command::Publish(clips) => clips.iter().map(|clip| create_clip_target(&clip.clip_id)).collect(),
+        Command::UpdateClips(clips) => clips.iter().map(|clip| create_clip_target(&clip.clip_id)).collect(),
+        Command::SetForecast(clips) => clips.iter().map(|clip| create_clip_target(&clip.clip_id)).collect(),
+        Command::TakeDown { clip_ids } => clip_ids.iter().map(|clip_id| create_clip_target(clip_id)).collect(),
         _ => Vec::new(),
     }
+}
+
+/// Two spellings of a new ID conflict, so that the later write is repeated, and then names the clip of the earlier one.
+fn create_clip_target(clip_id: &str) -> Target {
+    Target::Clip(xorcast_api::compose_clip_id(clip_id))
 }

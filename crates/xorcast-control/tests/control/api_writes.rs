@@ -182,3 +182,12 @@ fn part_that_takes_its_own_batch_beyond_a_limit_is_rejected_with_that_limit() {
         assert_eq!(responses, [Response::Clips(Vec::new()), Response::Clips(Vec::new()), Response::Rejected(expected)]);
     }
 }
+
+#[test]
+fn concurrent_publications_of_two_spellings_of_one_id_conflict() {
+    let mut state = VenueState::default();
+    let [first, second] =
+        ["\u{e9}", "e\u{301}"].map(|clip_id| create_write(&state, Default::default(), create_publish(clip_id, 1)));
+    state.apply(&first);
+    assert!(matches!(state.apply(&second), Response::Rejected(CommandError::WriteConflict(_))));
+}

@@ -16,6 +16,7 @@ use super::error::HttpError;
 use super::handler::{ContextState, JsonResult, query_state};
 use super::restoration::wait_for_origin_memory;
 use super::stored_files::require_stored_files;
+use super::validation::{check_posters, resolve_clip_ids, validate_files};
 use crate::context::Context;
 
 type ClipList<T> = Json<BoundedList<T, MAX_CLIP_COUNT>>;
@@ -44,8 +45,9 @@ pub async fn publish_clips(
     committer: Committer,
     uri: Uri,
     headers: HeaderMap,
-    Json(BoundedList(publications)): ClipList<Publication>,
+    Json(BoundedList(mut publications)): ClipList<Publication>,
 ) -> JsonResult<Vec<Clip>> {
+    resolve_clip_ids(&context, publications.iter_mut().map(|clip| &mut clip.clip_id));
     for Publication { clip_id, manifest, details, .. } in &publications {
         check_manifests(&context, clip_id, Some(manifest), details).await?;
     }
@@ -57,8 +59,9 @@ pub async fn update_clips(
     committer: Committer,
     uri: Uri,
     headers: HeaderMap,
-    Json(BoundedList(updates)): ClipList<ClipUpdate>,
+    Json(BoundedList(mut updates)): ClipList<ClipUpdate>,
 ) -> JsonResult<Vec<Clip>> {
+    resolve_clip_ids(&context, updates.iter_mut().map(|clip| &mut clip.clip_id));
     for ClipUpdate { clip_id, manifest, details, .. } in &updates {
         check_manifests(&context, clip_id, manifest.as_ref(), details).await?;
     }
@@ -68,18 +71,21 @@ pub async fn update_clips(
 pub async fn take_down_clips(
     State(context): ContextState,
     committer: Committer,
-    Json(BoundedList(clip_ids)): ClipList<String>,
+    Json(BoundedList(mut clip_ids)): ClipList<String>,
 ) -> JsonResult<()> {
+    resolve_clip_ids(&context, clip_ids.iter_mut());
     committer.commit_command(Command::TakeDown { clip_ids }).await?;
     wait_for_origin_memory(&context, None).await;
     Ok(Json(()))
 }
 
 pub async fn set_forecast(
+    State(context): ContextState,
     mut committer: Committer,
     uri: Uri,
-    Json(BoundedList(forecast)): Json<BoundedList<Forecast, MAX_LIST_LENGTH>>,
+    Json(BoundedList(mut forecast)): Json<BoundedList<Forecast, MAX_LIST_LENGTH>>,
 ) -> JsonResult<()> {
+    resolve_clip_ids(&context, forecast.iter_mut().map(|clip| &mut clip.clip_id));
     committer.conditions.batch_part = parse_batch_part(&uri)?;
     committer.commit_command(Command::SetForecast(forecast)).await.map(|_| Json(()))
 }
@@ -104,11 +110,21 @@ async fn commit_versions(
     committer.conditions.batch_part = batch_part;
     if !committer.is_repeated() {
         validate_command(&command)?;
+        check_posters(&command).await?;
         // The commit reports a missing part.
         let last_part = batch_part.filter(|part| part.is_last && part.part_index > 0);
         let batch = last_part.and_then(|part| context.venue.read_state().merge_batch(part, &command).ok());
         let allows_single_copy = headers.get(SINGLE_COPY_HEADER).is_some_and(|value| value == "true");
         require_stored_files(context, batch.as_ref().unwrap_or(&command), allows_single_copy).await?;
+        if batch_part.is_none_or(|part| part.is_last) {
+            let batch = batch.as_ref().unwrap_or(&command);
+            let result = validate_files(context, batch, headers).await;
+            // A client that expects another version has not compared its files with the current one.
+            if let (Err(_), Command::Publish(publications)) = (&result, batch) {
+                context.venue.read_state().check_expected_versions(publications)?;
+            }
+            result?;
+        }
     }
     let Response::Clips(clips) = committer.commit_command(command).await? else {
         unreachable!("the response to an API write of Publish or UpdateClips is Clips or Rejected");

@@ -5,7 +5,7 @@ use std::fmt::Display;
 use axum::Json;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use xorcast_api::ErrorBody;
+use xorcast_api::{ErrorBody, ErrorCode};
 use xorcast_control::CommandError;
 use xorcast_net::TokenError;
 
@@ -15,6 +15,7 @@ const MAX_MESSAGE_BYTES: usize = 4096;
 pub struct HttpError {
     status: StatusCode,
     message: String,
+    code: Option<ErrorCode>,
     /// The change is not safe yet. The response has a `Retry-After` header.
     is_waiting: bool,
 }
@@ -27,7 +28,11 @@ impl HttpError {
                 ..message.ceil_char_boundary(message.len() - MAX_MESSAGE_BYTES / 2);
             message.replace_range(omitted_range, " ... ");
         }
-        Self { status, message, is_waiting: false }
+        Self { status, message, code: None, is_waiting: false }
+    }
+
+    pub fn with_code(self, code: ErrorCode) -> Self {
+        Self { code: Some(code), ..self }
     }
 
     pub fn for_invalid_input(cause: impl ToString) -> Self {
@@ -55,13 +60,15 @@ impl From<CommandError> for HttpError {
     fn from(error: CommandError) -> Self {
         match error {
             CommandError::UnknownClips(_) | CommandError::NotEnrolled(_) => Self::new(StatusCode::NOT_FOUND, error),
-            CommandError::StaleConfig { .. }
-            | CommandError::UnexpectedVersion { .. }
+            CommandError::UnexpectedVersion { .. }
             | CommandError::UnexpectedContents { .. }
-            | CommandError::LaterTakedown { .. }
-            | CommandError::SupersededWrite
-            | CommandError::MissingPart(_)
-            | CommandError::MatchIsLive => Self::new(StatusCode::CONFLICT, error),
+            | CommandError::LaterTakedown { .. } => {
+                Self::new(StatusCode::CONFLICT, error).with_code(ErrorCode::VersionConflict)
+            }
+            CommandError::MissingPart(_) => Self::new(StatusCode::CONFLICT, error).with_code(ErrorCode::MissingPart),
+            CommandError::StaleConfig { .. } | CommandError::SupersededWrite | CommandError::MatchIsLive => {
+                Self::new(StatusCode::CONFLICT, error)
+            }
             CommandError::WriteConflict(_) => Self::for_unavailable_service(error),
             CommandError::OpenRequests(count) => Self::for_wait(format_args!(
                 "the open requests to finish ({count} now); the phase closed stops new ones"
@@ -76,7 +83,7 @@ impl IntoResponse for HttpError {
     fn into_response(self) -> Response {
         let challenge = (self.status == StatusCode::UNAUTHORIZED).then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
         let retry_delay = self.is_waiting.then_some([(header::RETRY_AFTER, "1")]);
-        (self.status, challenge, retry_delay, Json(ErrorBody { error: self.message })).into_response()
+        (self.status, challenge, retry_delay, Json(ErrorBody { error: self.message, code: self.code })).into_response()
     }
 }
 

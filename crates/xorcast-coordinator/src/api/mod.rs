@@ -18,6 +18,7 @@ mod restoration;
 mod status;
 mod stored_files;
 mod tokens;
+mod validation;
 
 use std::convert::Infallible;
 use std::io;

@@ -27,12 +27,9 @@ pub async fn require_stored_files(
     allows_single_copy: bool,
 ) -> Result<(), HttpError> {
     let files = list_new_files(context, command);
-    let config = context.get_committed_config().map_err(HttpError::for_unavailable_service)?;
-    let token = Token::issue(Claims::new(Scope::Origin, TOKEN_LIFETIME), &context.secrets.token_key);
-    let client =
-        build_https_client(&config, ServerRole::Origin, Some(&token)).map_err(HttpError::for_unavailable_service)?;
-    let min_copy_count = if allows_single_copy { 1 } else { MIN_COPY_COUNT.min(config.origins.len()) };
-    let addresses = Vec::from_iter(config.origins.iter().map(|origin| &origin.http_address));
+    let (client, addresses) = build_origin_client(context)?;
+    let min_copy_count = if allows_single_copy { 1 } else { MIN_COPY_COUNT.min(addresses.len()) };
+    let addresses = Vec::from_iter(&addresses);
     let mut survey = CopySurvey {
         client,
         min_copy_count,
@@ -42,8 +39,7 @@ pub async fn require_stored_files(
     if let Some((hash, _)) = survey.holders.iter().find(|(_, holders)| holders.is_empty())
         && responders.len() == addresses.len()
     {
-        let message = format!("clip {:?}: no origin has the file of its manifest; upload it again", files[hash]);
-        return Err(HttpError::new(StatusCode::CONFLICT, message));
+        return Err(create_missing_file_error(files[hash]));
     }
     if min_copy_count == 1 {
         return Ok(());
@@ -57,6 +53,20 @@ pub async fn require_stored_files(
         holders.len()
     );
     Err(HttpError::new(StatusCode::SERVICE_UNAVAILABLE, message))
+}
+
+/// Also returns the origins' addresses.
+pub fn build_origin_client(context: &Context) -> Result<(reqwest::Client, Vec<Address>), HttpError> {
+    let config = context.get_committed_config().map_err(HttpError::for_unavailable_service)?;
+    let token = Token::issue(Claims::new(Scope::Origin, TOKEN_LIFETIME), &context.secrets.token_key);
+    let client =
+        build_https_client(&config, ServerRole::Origin, Some(&token)).map_err(HttpError::for_unavailable_service)?;
+    Ok((client, config.origins.iter().map(|origin| origin.http_address.clone()).collect()))
+}
+
+pub fn create_missing_file_error(clip_id: &str) -> HttpError {
+    let message = format!("clip {clip_id:?}: no origin has the file of its manifest; upload it again");
+    HttpError::new(StatusCode::CONFLICT, message)
 }
 
 struct CopySurvey<'a> {
@@ -92,9 +102,9 @@ impl<'a> CopySurvey<'a> {
     }
 }
 
-/// Maps the encoding hash of each file that its clip does not have yet to the clip's ID.
-fn list_new_files<'a>(context: &Context, command: &'a Command) -> BTreeMap<String, &'a str> {
-    let clips: Vec<(&String, Option<&Signed<Manifest>>, &ClipDetails)> = match command {
+/// Lists the ID, the original's manifest and the details of each clip that `command` publishes or updates.
+pub fn list_changed_clips(command: &Command) -> Vec<(&String, Option<&Signed<Manifest>>, &ClipDetails)> {
+    match command {
         Command::Publish(clips) => {
             clips.iter().map(|clip| (&clip.clip_id, Some(&clip.manifest), &clip.details)).collect()
         }
@@ -102,9 +112,13 @@ fn list_new_files<'a>(context: &Context, command: &'a Command) -> BTreeMap<Strin
             clips.iter().map(|clip| (&clip.clip_id, clip.manifest.as_ref(), &clip.details)).collect()
         }
         _ => Vec::new(),
-    };
+    }
+}
+
+/// Maps the encoding hash of each file that its clip does not have yet to the clip's ID.
+fn list_new_files<'a>(context: &Context, command: &'a Command) -> BTreeMap<String, &'a str> {
     let mut files = BTreeMap::new();
-    for (clip_id, original, details) in clips {
+    for (clip_id, original, details) in list_changed_clips(command) {
         let stored_manifests = {
             let state = context.venue.read_state();
             let current = state.get_current_version(clip_id);

@@ -9,6 +9,7 @@ use std::time::Duration;
 use xorcast_media::{MAX_DURATION, ReadOrder, SegmentRole, identify_media};
 use xorcast_proto::hls_archive::{ArchivedFile, ENTRY_NAME, encode_header};
 use xorcast_proto::{Geometry, MediaType, Playback};
+use xorcast_validation::PossibleTruncation;
 
 use super::integrity::{
     MeasuredSegment, check_block_alignment, check_ciphertext, check_container, list_short_segments,
@@ -17,7 +18,6 @@ use super::media_playlist::{Encryption, MediaPlaylist, Resource};
 use super::playlist::{HlsError, Playlist, PlaylistFile, resolve_uri};
 use crate::content::{Concatenation, Part};
 use crate::source_file::SourceFile;
-use crate::truncation::{PossibleTruncation, TruncationSign};
 
 /// A player needs a whole HLS segment this long before it plays the segment's first frame.
 const READ_AHEAD: Duration = Duration::from_millis(500);
@@ -150,15 +150,24 @@ impl Builder<'_> {
         let missing_time = short_segments.iter().fold(Duration::ZERO, |sum, (_, time)| sum.saturating_add(*time));
         let short_path = short_segments.into_iter().next().map(|(path, _)| path);
         let unmarked_path = (!playlist.has_end_tag).then(|| self.entry_path.with_file_name(base));
-        for (path, sign) in [(short_path, TruncationSign::ShortSegment), (unmarked_path, TruncationSign::MissingEndTag)]
-        {
+        for (path, sign) in [
+            (short_path, "its timestamps cover less than its EXTINF tag states"),
+            (unmarked_path, "it has no EXT-X-ENDLIST tag"),
+        ] {
             self.truncations.extend(path.map(|path| PossibleTruncation {
-                path,
-                sign,
-                duration: start_time - missing_time,
+                cause: format!("{} may be truncated: {sign}", path.display()),
+                duration: Some(start_time - missing_time),
             }));
         }
-        self.duration = self.duration.max(start_time);
+        let is_subtitle_file = |resource: &Resource| {
+            let index = resolve_uri(base, &resource.uri).ok().and_then(|name| self.indexes.get(&name));
+            index.is_some_and(|&index| self.members[index].file.media_type == MediaType::WebVtt)
+        };
+        // The subtitles of a video do not count for its duration.
+        let is_variant_member = self.indexes.get(base).is_some_and(|&index| index > 0);
+        if !(is_variant_member && playlist.segments.iter().any(|segment| is_subtitle_file(&segment.media))) {
+            self.duration = self.duration.max(start_time);
+        }
         Ok(())
     }
 

@@ -92,7 +92,7 @@ impl Movie {
         }
         // A field with all bits set means unknown.
         if timescale > 0 && ![u32::MAX.into(), u64::MAX].contains(&stated_ticks) {
-            let known_duration = movie.get_duration().saturating_add(movie.get_longest_delay());
+            let known_duration = movie.get_duration_of_all_tracks().saturating_add(movie.get_longest_delay());
             movie.stated_duration = Some(convert_ticks(stated_ticks, timescale))
                 .filter(|stated| stated.saturating_sub(known_duration) > DURATION_TOLERANCE);
         }
@@ -101,18 +101,27 @@ impl Movie {
         Ok(movie)
     }
 
-    /// From the first sample to the end of the last.
+    /// From the first sample of video or audio to the end of the last. Time codes and subtitles do not count.
     fn get_duration(&self) -> Duration {
         self.get_end_time() - self.get_start_offset()
     }
 
+    /// The headers state this duration.
+    fn get_duration_of_all_tracks(&self) -> Duration {
+        self.find_latest_end(self.tracks.values()) - self.get_start_offset()
+    }
+
     fn get_end_time(&self) -> Duration {
-        self.tracks.values().map(|track| track.get_duration(self.is_fragmented())).max().unwrap_or_default()
+        let has_media = self.tracks.values().any(Track::is_video_or_audio);
+        self.find_latest_end(self.tracks.values().filter(|track| track.is_video_or_audio() || !has_media))
+    }
+
+    fn find_latest_end<'a>(&self, tracks: impl Iterator<Item = &'a Track>) -> Duration {
+        tracks.map(|track| track.get_duration(self.is_fragmented())).max().unwrap_or_default()
     }
 
     fn get_start_offset(&self) -> Duration {
-        let tracks =
-            self.tracks.values().filter(|track| matches!(&track.handler, b"vide" | b"soun") && track.decode_time > 0);
+        let tracks = self.tracks.values().filter(|track| track.is_video_or_audio() && track.decode_time > 0);
         let start = tracks.map(|track| track.start_delay).min();
         start.filter(|&start| start < self.get_end_time() && !self.is_fragmented()).unwrap_or_default()
     }
@@ -121,8 +130,9 @@ impl Movie {
         self.tracks.values().map(|track| track.start_delay).max().unwrap_or_default()
     }
 
-    /// Returns whether the stated duration confirms that the fragments of `duration` are complete.
-    fn check_stated_duration(&self, duration: Duration) -> Result<bool, Mp4Error> {
+    /// Returns whether the stated duration confirms that the fragments are complete.
+    fn check_stated_duration(&self) -> Result<bool, Mp4Error> {
+        let duration = self.get_duration_of_all_tracks();
         let (Some(stated_duration), delay) = (self.stated_duration, self.get_longest_delay()) else { return Ok(false) };
         // An excerpt of a stream has the whole stream's header.
         let is_excerpt = self
@@ -233,8 +243,7 @@ pub(crate) fn read_movie(
         duration if duration > MAX_DURATION => Err(Mp4Error::TooLong(duration).into()),
         duration => {
             let is_end_marked = has_trailer || (has_global_index && !has_unindexed_fragment);
-            let has_unconfirmed_end =
-                movie.is_fragmented() && !is_end_marked && !movie.check_stated_duration(duration)?;
+            let has_proven_end = !movie.is_fragmented() || is_end_marked || movie.check_stated_duration()?;
             if movie.has_cover_art {
                 let analyzed_range = media_start..size_bytes.min(media_start + COVER_ANALYSIS_BYTES);
                 recorder.order.record_header(analyzed_range, Duration::ZERO);
@@ -248,13 +257,12 @@ pub(crate) fn read_movie(
             Ok(Media {
                 index_edits: has_unindexed_fragment.then(plan_edits).flatten(),
                 media_type,
-                has_unconfirmed_end,
+                has_proven_end,
                 has_no_samples: false,
                 is_audio_only,
                 start_offset: movie.get_start_offset(),
                 frames_duration: None,
-                has_unstated_length: false,
-                last_block_time: None,
+                has_open_picture_groups: false,
                 playback: Some(playback),
                 has_slow_start: (!is_in_file_order || is_first_segment_large)
                     && !movie.tracks.values().any(|track| track.start_delay > MAX_TRACK_DELAY),

@@ -97,6 +97,10 @@ impl Track {
         Ok(track)
     }
 
+    pub(super) fn is_video_or_audio(&self) -> bool {
+        matches!(&self.handler, b"vide" | b"soun")
+    }
+
     /// An edit list describes only the samples in `moov`, so it does not limit a track that `is_fragmented`.
     pub(super) fn get_duration(&self, is_fragmented: bool) -> Duration {
         let media_duration = convert_ticks(self.decode_time, self.timescale);

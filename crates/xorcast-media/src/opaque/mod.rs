@@ -68,7 +68,7 @@ pub(crate) fn read_media(file: &mut (impl Read + Seek), size_bytes: u64) -> Resu
     {
         return Err(MediaError::OpaqueVideo { format, offset: zeros.start });
     }
-    Ok(Media { has_unstated_length: !is_end_confirmed, ..MediaType::Opaque.into() })
+    Ok(Media { has_proven_end: is_end_confirmed, ..MediaType::Opaque.into() })
 }
 
 fn read_header(file: &mut (impl Read + Seek), offset: u64, size_bytes: u64) -> std::io::Result<Header> {

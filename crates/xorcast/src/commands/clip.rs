@@ -8,8 +8,8 @@ use anyhow::{Context, ensure};
 use indicatif::{DecimalBytes, ProgressBar, ProgressFinish, ProgressStyle};
 use xorcast_api::{Clip, Forecast};
 use xorcast_editor::{
-    CatalogFinding, Draft, Editor, EditorError, NewClips, Selection, parse_clock_duration, read_forecast,
-    select_new_clips_with_known_ids, select_stored_clips,
+    CatalogFinding, Draft, Editor, EditorError, NewClips, Selection, list_similar_id_warnings, parse_clock_duration,
+    read_forecast, select_new_clips_with_known_ids, select_stored_clips,
 };
 use xorcast_proto::validate_weight;
 
@@ -102,10 +102,13 @@ struct DetailOptions {
     /// A smaller file of the same duration for a single clip, or a directory of files that are named like their clips.
     #[arg(long, value_name = "PATH")]
     low_rendition: Option<PathBuf>,
-    /// A CSV file with clip_id and any of forecast_weight, title, poster, low_rendition and duration_s.
-    /// It overrides the other options.
+    /// A CSV file with clip_id and any of forecast_weight, title, poster, low_rendition, duration_s and
+    /// allow_shorter. It overrides the other options.
     #[arg(long, visible_alias = "forecast", value_name = "FILE")]
     csv: Option<PathBuf>,
+    /// Let a file that does not prove its end, such as an MPEG-TS or piped WebM file, replace a longer one.
+    #[arg(long)]
+    allow_shorter: bool,
 }
 
 #[derive(clap::Args)]
@@ -122,8 +125,16 @@ struct FileOptions {
 
 impl DetailOptions {
     fn build_selection(self, clip_id: Option<String>) -> Selection {
-        let Self { title, poster, low_rendition, csv } = self;
-        Selection { clip_id, title, poster, low_rendition, table: csv, ..Selection::default() }
+        let Self { title, poster, low_rendition, csv, allow_shorter } = self;
+        Selection {
+            clip_id,
+            title,
+            poster,
+            low_rendition,
+            table: csv,
+            allows_shorter: allow_shorter,
+            ..Selection::default()
+        }
     }
 }
 
@@ -144,7 +155,8 @@ async fn run_action(api: &ApiArguments, editor: &Editor, action: Action) -> anyh
             publish_files(editor, &paths, id, weight, options, BTreeSet::new()).await?
         }
         Action::List => editor.api.list_clips().await?,
-        Action::Replace { clip_id, file, options } => {
+        Action::Replace { mut clip_id, file, options } => {
+            editor.resolve_clip_ids([&mut clip_id]).await?;
             let is_listed = editor.api.list_clips().await?.iter().any(|clip| clip.clip_id == clip_id);
             ensure!(is_listed, "clip {clip_id:?} is not in the catalog; `clip publish` adds new clips");
             publish_files(editor, &[file], Some(clip_id.clone()), None, options, [clip_id].into()).await?
@@ -161,8 +173,13 @@ async fn run_action(api: &ApiArguments, editor: &Editor, action: Action) -> anyh
             commit_drafts(editor, drafts, &[], false, BTreeSet::new()).await?
         }
         Action::Segment { clip_ids, duration } => segment_clips(editor, clip_ids, duration).await?,
-        Action::TakeDown { clip_ids } => {
+        Action::TakeDown { mut clip_ids } => {
+            editor.resolve_clip_ids(&mut clip_ids).await?;
+            let catalog = editor.api.list_clips().await?;
             let clip_ids = editor.take_down_clips(&clip_ids).await?;
+            let removed_ids = BTreeSet::from_iter(&clip_ids);
+            let remaining_ids = catalog.iter().map(|clip| &clip.clip_id).filter(|id| !removed_ids.contains(id));
+            print_warnings(&list_similar_id_warnings(clip_ids.iter(), remaining_ids));
             return api.print_result(&clip_ids, |ids| format_table(["TAKEN DOWN"], ids.iter().map(|id| [id.clone()])));
         }
         Action::Forecast { file, id, weight } => {
@@ -248,9 +265,10 @@ async fn commit_drafts(
 
 async fn segment_clips(
     editor: &Editor,
-    clip_ids: Vec<String>,
+    mut clip_ids: Vec<String>,
     duration: Option<Duration>,
 ) -> anyhow::Result<Vec<Clip>> {
+    editor.resolve_clip_ids(&mut clip_ids).await?;
     let mut clips = editor.api.list_clips().await?;
     let is_unknown = |clip_id: &&String| clips.iter().all(|clip| clip.clip_id != **clip_id);
     let unknown_ids: Vec<_> = clip_ids.iter().filter(is_unknown).cloned().collect();
