@@ -38,6 +38,8 @@ IDs, which must never mean another clip. Two first publications of different spe
 
 - With `--allow-type-change`, the first version did not ask for the stored facts. It then could not see that an image replaced an untyped MP4 file, and demanded `--allow-shorter` too.
 - The API first reported a shorter file before a wrong `expected_version`, so the command did not check its files again after another editor's write.
+- Two tests of streams replace a clip while its only origin is paused, and failed with a 503. Falling back to the types that the client states would let an outage change an answer, so
+  the replacement waits. Only one with both overrides commits at once, and those tests now send them.
 
 ## What remains
 

@@ -54,6 +54,10 @@ pub struct Overrides {
     pub allows_type_change: bool,
 }
 
+impl Overrides {
+    pub const ALL: Self = Self { allows_shorter: true, allows_type_change: true };
+}
+
 /// A change to a stored version.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

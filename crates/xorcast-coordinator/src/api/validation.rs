@@ -58,7 +58,9 @@ pub async fn validate_files(context: &Context, command: &Command, headers: &Head
     let select_files = |(clip_id, original, details): (_, Option<_>, _)| {
         select_new_files(context, clip_id, original.map(|signed: &xorcast_proto::Signed<_>| &signed.payload), details)
     };
-    let clips = Vec::from_iter(list_changed_clips(command).into_iter().filter_map(select_files));
+    let mut clips = Vec::from_iter(list_changed_clips(command).into_iter().filter_map(select_files));
+    // With both overrides, no fact can refuse an original, so its publication does not wait for an origin.
+    clips.retain(|NewFiles { files: [_, low], .. }| low.is_some() || overrides != Overrides::ALL);
     let files = clips.iter().flat_map(|clip| clip.files.into_iter().flatten());
     let queries = files.map(|(manifest, named_type)| InspectionQuery::new(&hash_encoding(manifest), named_type));
     let mut inspections = inspect_at_origins(context, queries.collect()).await?.into_iter();
