@@ -26,6 +26,12 @@ async fn publish_segmented_clip(cluster: &LocalCluster, seed: u64) -> Result<()>
     cluster.operator.wait_for_allocation().await
 }
 
+/// Without the overrides, the comparison with the current version would wait for the paused origin.
+async fn replace_without_origin(cluster: &LocalCluster, publications: &[xorcast_api::Publication]) -> Result<()> {
+    let api = cluster.operator.api.clone().with_overrides(xorcast_api::Overrides::ALL);
+    Ok(api.publish_clips(publications).await.map(drop)?)
+}
+
 #[tokio::test]
 async fn stream_pins_its_version_through_a_replacement_and_a_takedown() -> Result<()> {
     let _permit = acquire_cluster_permit().await;
@@ -36,7 +42,7 @@ async fn stream_pins_its_version_through_a_replacement_and_a_takedown() -> Resul
     cluster.pause_node(NodeId::Origin(0));
     let stream = phone.request_clip("0").wait_for_stream().await?;
     let response = client.get(&stream.url).send().await?;
-    cluster.operator.api.publish_clips(&[replacement]).await?;
+    replace_without_origin(&cluster, &[replacement]).await?;
     cluster.operator.api.take_down_clips(&["0".to_owned()]).await?;
     cluster.recover_node(NodeId::Origin(0)).await?;
     assert!(response.bytes().await? == generate_clip("0", 0).content);
@@ -119,7 +125,7 @@ async fn catalog_url_is_admitted_once_and_serves_its_version_until_a_takedown() 
     // The player leaves before the first byte, for longer than a download of `/clips/{id}` would last.
     cluster.pause_node(NodeId::Origin(0));
     assert_eq!(client.get(&url).send().await?.status(), 200);
-    cluster.operator.api.publish_clips(&replacements).await?;
+    replace_without_origin(&cluster, &replacements).await?;
     tokio::time::sleep(IDLE_DOWNLOAD_TIMEOUT + Duration::from_millis(200)).await;
     cluster.recover_node(NodeId::Origin(0)).await?;
     let new_url = wait_for_catalog_url(&phone, "0", 2).await?;
