@@ -12,7 +12,7 @@ use xorcast_net::{Scope, ServerRole, build_https_client};
 use xorcast_proto::CellId;
 use xorcast_workload::PartitionDirection;
 
-use crate::scripted_phone::create_stored_publication;
+use crate::scripted_phone::{create_publication, create_stored_publication};
 use crate::{CLIP_COUNT, TIMEOUT, connect_to_replica, find_leader, start_cluster};
 
 /// Time for a signal or a request to arrive.
@@ -26,6 +26,15 @@ enum Delay {
     PartitionedFollower,
 }
 
+/// A replica compares a replacement with the current version, so an origin must have its bytes.
+async fn upload_replacement(cluster: &xorcast_harness::LocalCluster, index: usize) -> Result<xorcast_api::Publication> {
+    let publication = create_publication(&cluster.setup, index);
+    let file = &publication.manifest.payload;
+    let content = file.clip_hash.repeat(file.size_bytes as usize / file.clip_hash.len()).into();
+    let manifest = cluster.operator.upload_file(&publication.clip_id, content, None).await?;
+    Ok(xorcast_api::Publication { manifest, ..publication })
+}
+
 async fn check_delayed_writes(delay: Delay) -> Result<()> {
     let mut cluster = start_cluster(3).await?;
     let (setup, leader) = (cluster.setup.clone(), find_leader(&cluster).await?);
@@ -35,7 +44,7 @@ async fn check_delayed_writes(delay: Delay) -> Result<()> {
     let mut requests = Vec::new();
     for (method, path, body) in [
         ("POST", "/v1/takedowns", json!(["3", "0"]).to_string()),
-        ("POST", "/v1/clips", json!([create_stored_publication(&cluster, 1)]).to_string()),
+        ("POST", "/v1/clips", json!([upload_replacement(&cluster, 1).await?]).to_string()),
         ("POST", "/v1/clips", json!([create_stored_publication(&cluster, CLIP_COUNT)]).to_string()),
         ("PATCH", "/v1/forecast", json!([{"clip_id": "2", "forecast_weight": 5}]).to_string()),
         ("PUT", "/v1/phase", json!("closed").to_string()),
@@ -50,6 +59,7 @@ async fn check_delayed_writes(delay: Delay) -> Result<()> {
         requests.push((path, request.header("content-type", "application/json").body(body)));
     }
 
+    let replacements = [upload_replacement(&cluster, 0).await?, upload_replacement(&cluster, 1).await?];
     match delay {
         Delay::PartitionedFollower => cluster.partition_replica(replica, PartitionDirection::Both)?,
         _ => cluster.pause_node(NodeId::Coordinator(replica)),
@@ -61,7 +71,7 @@ async fn check_delayed_writes(delay: Delay) -> Result<()> {
 
     // Three of these writes leave the state unchanged, and must still supersede the delayed ones.
     let api = connect_to_replica(&cluster, (leader + 2) % 3)?;
-    api.publish_clips(&[create_stored_publication(&cluster, 0), create_stored_publication(&cluster, 1)]).await?;
+    api.publish_clips(&replacements).await?;
     assert!(api.take_down_clips(&[CLIP_COUNT.to_string()]).await.unwrap_err().to_string().contains("404"));
     api.set_forecast(&[Forecast { clip_id: "2".into(), forecast_weight: 7.0 }]).await?;
     api.set_phase(Phase::Placement).await?;

@@ -89,10 +89,12 @@ async fn playback_times_are_bounded_and_equal_in_both_renditions() -> Result<()>
         let [duration, start_time, low_duration] = [duration_s, start_time_s, low_duration_s].map(Duration::from_secs);
         let mut publication =
             Publication { manifest: create_manifest(setup, duration, start_time), ..create_publication(setup, 0) };
-        let manifest = create_manifest(setup, low_duration, Duration::from_secs(1));
-        [&publication.manifest, &manifest]
-            .iter()
-            .for_each(|signed| crate::scripted_phone::store_placeholder(&cluster, &signed.payload));
+        let mut manifest = create_manifest(setup, low_duration, Duration::from_secs(1));
+        // Only a valid write reaches the check of its files.
+        for signed in [&mut publication.manifest, &mut manifest].into_iter().filter(|_| expected_error.is_none()) {
+            let content = vec![7; signed.payload.size_bytes as usize].into();
+            *signed = cluster.operator.upload_file("0", content, signed.payload.playback.clone()).await?;
+        }
         publication.details.low_rendition = Some(LowRendition { manifest, media_type: MediaType::Mp4 });
         match (api.publish_clips(&[publication]).await, expected_error) {
             (Err(error), Some(expected)) if error.to_string().contains(expected) => {}
