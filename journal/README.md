@@ -9,10 +9,7 @@ The testers' scripts that these files mention are not in the repository.
 - [Accepted requests are late when all replicas suddenly starve](bugs/all-replicas-starved.md)
 - [A change after a restore without origins drops the lost settings that they remember](bugs/change-after-restore-drops-lost-settings.md)
 - [A suspended request whose connection closes can lose its capacity](bugs/closed-connection-ends-reservation.md)
-- [A complete WebM or MKV recut from a pipe cannot replace a longer version](bugs/complete-piped-webm-refused.md)
-- [A complete MPEG-TS file cannot replace a longer version](bugs/complete-transport-stream-refused.md)
 - [A changing crowd reduces the redundancy of a cell](bugs/crowd-turnover-unbalances-placement.md)
-- [A WebM or MKV file without a duration that is cut between clusters replaces a complete version](bugs/cut-matroska-without-duration.md)
 - [The playlist of an MPEG-TS clip from an earlier release is partly an estimate during the download](bugs/earlier-transport-stream-estimate.md)
 - [A phone that enrols before any origin has returned loses its layouts](bugs/enrolment-before-origin-reverts-layouts.md)
 - [Requests that are accepted during the fill in `placement` can be late](bugs/fills-delay-accepted-requests.md)
@@ -20,7 +17,6 @@ The testers' scripts that these files mention are not in the repository.
 - [Fills that began in `placement` stay outside the cap after `phase live`](bugs/free-fills-outlast-kickoff.md)
 - [A directory from a time of fast clocks can displace a restore at which no origin ran](bugs/future-history-without-origins.md)
 - [An idle phone without a radio link can miss catalog changes for a minute](bugs/idle-phone-without-radio-misses-catalog.md)
-- [A clip whose only origin is down cannot be replaced by a smaller piped file](bugs/lost-clip-not-replaceable.md)
 - [Two full fault tests with mass crashes fail on four cores](bugs/mass-crash-delays-refusals.md)
 - [A seek in an MPEG-TS clip with open groups of pictures hangs](bugs/open-gop-seek-hangs.md)
 - [A phone whose opt-out is still in the network gets orders](bugs/order-after-opt-out.md)
@@ -33,7 +29,6 @@ The testers' scripts that these files mention are not in the repository.
 - [Relays with slow transmitters make requests late](bugs/relay-with-slow-radio.md)
 - [Relays that reach no origin make requests late](bugs/relay-without-origin.md)
 - [A repeated token request gets a later expiry](bugs/repeated-token-request-extends-expiry.md)
-- [Replacing a clip with a piped file waits for minutes in a busy match](bugs/replacement-waits-in-busy-match.md)
 - [After a restore, clips keep the layouts of a lost catalog](bugs/restore-adopts-layouts-of-lost-catalog.md)
 - [A restore during a partly installed rotation forms no cluster](bugs/restore-during-rotation.md)
 - [`status` does not name the posters, titles and other writes that a restore undoes](bugs/restore-undoes-unnamed-writes.md)
@@ -75,6 +70,8 @@ The testers' scripts that these files mention are not in the repository.
 - [A request that ended at a takeover stayed open](bugs/close-ignored-after-takeover.md)
 - [`phase closed` made phones evict pieces while accepted requests were open](bugs/closed-match-evicts.md)
 - [`phase closed` between two matches ended a match](bugs/closed-phase-ends-match.md)
+- [A complete WebM or MKV recut from a pipe cannot replace a longer version](bugs/complete-piped-webm-refused.md)
+- [A complete MPEG-TS file cannot replace a longer version](bugs/complete-transport-stream-refused.md)
 - [Two concurrent `add-cell` commands added one cell, and one failed without a cause](bugs/concurrent-add-cell.md)
 - [After a restore without origins, a change of the configuration erases a lost `keys retire`](bugs/config-change-erases-retirement.md)
 - [`config set` overwrote an uncommitted edit, and a timeout of `phase placement` misreported the phase](bugs/config-set-overwrites-edit.md)
@@ -91,6 +88,7 @@ The testers' scripts that these files mention are not in the repository.
 - [In `clip publish --csv`, a row with a stored clip's exact ID changed another clip](bugs/csv-row-changes-published-file.md)
 - [A space before a quote misread a CSV row](bugs/csv-space-before-quote.md)
 - [A piped MKV file that is cut during a long caption is accepted as a low rendition](bugs/cut-captioned-low-rendition.md)
+- [A WebM or MKV file without a duration that is cut between clusters replaces a complete version](bugs/cut-matroska-without-duration.md)
 - [A cut MKV or MPEG-TS file passed as one with a long last frame](bugs/cut-media-counts-as-long-frame.md)
 - [A transport stream that was cut between packets replaced the complete version](bugs/cut-transport-stream-replaces.md)
 - [A truncated WebM or MKV file without a segment size replaced the complete version](bugs/cut-webm-replaces.md)
@@ -183,6 +181,7 @@ The testers' scripts that these files mention are not in the repository.
 - [A cell that lost every frame fetched a new clip again and again](bugs/lossy-cell-refetches-new-clip.md)
 - [After a restore without origins, a lost token that revokes another escapes the revocation of its issuer](bugs/lost-caller-escapes-revocation.md)
 - [Origins that remembered a lost `add-cell` followed no later configuration](bugs/lost-cell-blocks-rollouts.md)
+- [A clip whose only origin is down cannot be replaced by a smaller piped file](bugs/lost-clip-not-replaceable.md)
 - [A phone that knew of a lost origin missed the next rotation](bugs/lost-origin-locks-out-phone.md)
 - [With no origin running, accepted requests hung for one lost symbol](bugs/lost-symbol-waits-for-origin.md)
 - [`clip segment` left low renditions unsegmented](bugs/low-rendition-not-segmented.md)
@@ -294,6 +293,7 @@ The testers' scripts that these files mention are not in the repository.
 - [`status` still named a lost low rendition after its repetition](bugs/repeated-update-stays-lost.md)
 - [Replicas on earlier copies of their directories served the old state while the origins were down](bugs/replaced-directories-serve.md)
 - [Replacing an MPEG program stream first downloads the whole current version](bugs/replacement-waits-for-download.md)
+- [Replacing a clip with a piped file waits for minutes in a busy match](bugs/replacement-waits-in-busy-match.md)
 - [A replay served damaged bytes as a success](bugs/replay-serves-damaged-clip.md)
 - [Replays of one clip evicted the pin of another](bugs/replays-evict-other-pins.md)
 - [A follower that lost only TCP to the leader kept its cells, which refused for 15 s](bugs/replica-without-commits-keeps-cells.md)

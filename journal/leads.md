@@ -27,7 +27,7 @@ Suspicions of independent model testers and developers that no test has confirme
 | Kickoff | After rapid changes of the phase, the cap lease bounced every 100 ms in two of three runs, without a late request. The reset of all fills may cause a burst of TLS handshakes |
 | Radios | An address that completes TLS but rejects the hello may win every race against the restored radio's address |
 | Clocks and keys | With clocks tied 20 years apart and no origin running, requests failed instead of being refused. After `--discard-new-keys`, a running phone may keep a discarded renewal of its token |
-| Media | An `-ss … -c copy` cut of an MPEG-TS file with open groups of pictures did not play in Chromium. RealMedia and NUT files are not checked, and one short MPEG program stream with a zeroed middle passed. Only ffmpeg's files have been tried, and no playlist in Safari, AVPlayer or ExoPlayer |
+| Media | An `-ss … -c copy` cut of an MPEG-TS file with open groups of pictures did not play in Chromium. One short MPEG program stream with a zeroed middle passed; at an equal size, such a file, or a RealMedia or NUT file, gets only a warning. Only ffmpeg's files have been tried, and no playlist in Safari, AVPlayer or ExoPlayer |
 | Restores | Two histories can add different origins at one index. A merge may stop a radio that only phones reach, if it has moved only its port or is behind NAT. The merge after a match may stop servers if only an outdated origin has returned. If radios run at both addresses, a merge supersedes the move. After repeating a lost publication, half of the phones reported empty ones |
 | Moves | With three origins, a probe may erase a failover's record. A dead radio could not be moved in `live`. A running `xorcast dashboard` follows no move or key rotation |
 | Partitions | With `replicas_per_phone = 2`, a takeover 9 s after a long partition made 30 requests late once. A partial partition at a round trip of 400 ms made one late in two runs. All were on busy cores. A follower that loses only TCP keeps `/readyz` at 200. On a multicast medium of 1 Mbit/s, one frame left 0.27 s after an opt-out |

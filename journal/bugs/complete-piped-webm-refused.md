@@ -1,6 +1,8 @@
 # A complete WebM or MKV recut from a pipe cannot replace a longer version
 
-State: open
+State: fixed
+
+**Fix.** `--allow-shorter` accepts it ([one validation](../one-validation.md)), and its duration is that of its frames. The tests are `complete_file_that_looks_truncated_replaces_a_longer_version_with_the_option_in_the_error` and `piped_matroska_recut_that_states_the_duration_of_its_input_has_that_of_its_frames`. The rest of this file describes release 0.4.0.
 
 A regression of [the check for cut files](cut-webm-replaces.md), found by an independent model tester (media) with `ffmpeg -i INPUT -ss 6 -f webm -`, and with frames of 2 s.
 

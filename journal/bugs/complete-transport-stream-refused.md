@@ -1,6 +1,8 @@
 # A complete MPEG-TS file cannot replace a longer version
 
-State: open
+State: fixed
+
+**Fix.** The stuffing no longer decides. No MPEG-TS file proves its end, and every shorter one needs `--allow-shorter` ([one validation](../one-validation.md)). The test is `csv_file_allows_a_shorter_file_for_its_own_row_only`; those of the heuristic went with it. The rest of this file describes release 0.4.0.
 
 A regression of [the check for cut files](cut-transport-stream-replaces.md). An independent model tester (media) found that 6 of 1349 lengths of a recut trigger it.
 

@@ -1,6 +1,8 @@
 # A WebM or MKV file without a duration that is cut between clusters replaces a complete version
 
-State: open
+State: fixed
+
+**Fix.** Such a file has no proven end, so it needs `--allow-shorter` if it is shorter than the current version ([one validation](../one-validation.md)). A cut file that is not shorter remains undetectable, and gets a warning. The comparison of prefixes is gone. `new_matroska_export_without_a_duration_is_refused_if_cut_between_clusters` now passes. The rest of this file describes release 0.4.0.
 
 An independent model tester (clients) replaced 10 s of ffmpeg's piped output with its first 5 s. 0.3.0 does the same.
 

@@ -1,6 +1,8 @@
 # A clip whose only origin is down cannot be replaced by a smaller piped file
 
-State: open
+State: fixed
+
+**Fix.** The check of the length uses only the catalog ([one validation](../one-validation.md)). The tests are `check_of_a_shorter_video_needs_no_origin` and `clip_that_every_origin_has_lost_can_be_replaced`. The rest of this file describes release 0.4.0.
 
 An independent model tester (catalog) found it on real processes. While a clip's only origin was down, a smaller, unrelated MKV file without an end mark could not replace it.
 

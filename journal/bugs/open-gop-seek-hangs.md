@@ -23,5 +23,7 @@ of the file per second, not 200.
 With `open-gop`, hls.js fails even with the whole clip in one range, so no division of these bytes helps. One range would help `intra-refresh`, but every playback would then wait for
 the whole download.
 
+**Warning.** `clip publish` warns of such a file, and names the `ffmpeg` command that encodes it again. That is no fix.
+
 **Tests.** `open_groups_of_pictures_have_no_seek_points` in xorcast-media failed without the fix. In xorcast-phone, `video_element_seeks_only_to_idr_frames` covers the playlist, and
 `script_player_seeks_only_to_idr_frames` is expected to fail.

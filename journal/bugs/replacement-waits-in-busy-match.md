@@ -1,6 +1,8 @@
 # Replacing a clip with a piped file waits for minutes in a busy match
 
-State: open
+State: fixed
+
+**Fix.** No check downloads a file any more ([one validation](../one-validation.md)). An origin reports what a stored file holds, outside the cap. `unrelated_program_stream_replaces_a_version_without_its_download` covers it. A download by `clip segment` still has the priority of a fill, so the test of that priority is removed. The rest of this file describes release 0.4.0.
 
 An independent model tester (clients) found it on real processes. While six phones kept the origin's cap busy, `clip replace` with a shorter, unrelated piped MKV file took 123 s and 228 s instead of 0.1 s.
 The old version is served meanwhile, and no promise is broken.
