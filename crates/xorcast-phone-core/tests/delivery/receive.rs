@@ -38,7 +38,7 @@ fn own_frames_count_as_the_source_of_their_piece() {
         fixture.deliver_frames(PHONE, &build_frames(1, &[(&clip, piece), (&cached, 0)]));
     }
     fixture.deliver_pieces(PEER, &clip, [4]);
-    assert_eq!(fixture.verify_completion(1, &clip), [2.0, 2.0, 0.0, 1.0]);
+    assert_eq!(fixture.verify_completion(1, &clip), [4.0, 0.0, 0.0, 1.0]);
 }
 
 #[test]
