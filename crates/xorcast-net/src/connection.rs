@@ -7,6 +7,7 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsConnector, client, server};
+use tokio_util::io::InspectReader;
 use xorcast_coding::VerifyingKey;
 use xorcast_proto::PeerProtocol;
 
@@ -71,20 +72,29 @@ impl Connector {
         address: &Address,
         max_message_bytes: usize,
     ) -> Result<(MessageReader, MessageWriter), ConnectError> {
+        self.connect_with_observer(address, max_message_bytes, |_| {}).await
+    }
+
+    /// Like [`Self::connect`], and passes the bytes of each read below TLS to `observe_bytes`.
+    pub async fn connect_with_observer(
+        &self,
+        address: &Address,
+        max_message_bytes: usize,
+        observe_bytes: impl FnMut(&[u8]) + Send + Sync + Unpin + 'static,
+    ) -> Result<(MessageReader, MessageWriter), ConnectError> {
         run_handshake(async {
             let stream = address.connect().await?;
             if self.role == ServerRole::Coordinator && self.token.is_some() {
                 socket2::SockRef::from(&stream).set_tcp_keepalive(&crate::address::PHONE_KEEPALIVE)?;
             }
             if self.emulated_rtt.is_zero() {
+                let stream = InspectReader::new(stream, observe_bytes);
                 return Ok(split_connection(self.greet_server(stream).await?, max_message_bytes));
             }
             // The TCP handshake takes one round trip.
             tokio::time::sleep(self.emulated_rtt).await;
-            Ok(split_connection(
-                self.greet_server(delay_stream(stream, self.emulated_rtt / 2)).await?,
-                max_message_bytes,
-            ))
+            let stream = InspectReader::new(delay_stream(stream, self.emulated_rtt / 2), observe_bytes);
+            Ok(split_connection(self.greet_server(stream).await?, max_message_bytes))
         })
         .await
     }

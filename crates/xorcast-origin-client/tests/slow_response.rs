@@ -26,4 +26,8 @@ async fn each_part_of_a_slow_response_counts_as_a_keepalive() {
         stream.flush().await.unwrap();
         assert_eq!(client.receive_event().await, FetchEvent::Response { origin_index: 0, response });
     }
+    // The first part has arrived at an unknown time. The others have TLS's overhead.
+    let (byte_count, duration) = client.take_transfer_totals().unwrap();
+    assert!((1500..1600).contains(&byte_count), "{byte_count} bytes");
+    assert!(duration >= 2 * ORIGIN_KEEPALIVE_INTERVAL, "{duration:?}");
 }

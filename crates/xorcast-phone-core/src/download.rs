@@ -211,6 +211,14 @@ impl Download {
         symbols.try_for_each(|(stripe, symbol)| store.append_symbol(stripe, entry, symbol))
     }
 
+    /// Adds a piece that the phone has fetched for others before this download.
+    pub fn append_relayed_piece(&mut self, piece: PieceIndex, data: &[u8]) -> io::Result<()> {
+        let (segment, local_piece) = self.map.locate_piece(piece);
+        let (store, entry) = (&mut self.segments[segment].store, Entry::new_verified(local_piece, Source::Relayed));
+        let mut symbols = (0..).zip(data.chunks(self.manifest.payload.geometry.symbol_bytes as usize));
+        symbols.try_for_each(|(stripe, symbol)| store.append_symbol(stripe, entry, symbol))
+    }
+
     /// Returns the job that can start now, if any.
     pub fn take_next_task(&mut self, now: Timestamp) -> io::Result<Option<Task>> {
         if self.is_job_running {

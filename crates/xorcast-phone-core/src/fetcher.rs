@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use xorcast_proto::timing::{ORIGIN_KEEPALIVE_INTERVAL, ORIGIN_TIMEOUT};
+use xorcast_proto::timing::{HANDSHAKE_ROUND_TRIPS, ORIGIN_IDLE_TIMEOUT, ORIGIN_KEEPALIVE_INTERVAL, ORIGIN_TIMEOUT};
 use xorcast_proto::{
     ContentId, FetchAuthorization, FetchId, FetchQuery, Grant, OriginRequest, OriginResponse, PieceIndex, ReplicaIndex,
     Timestamp,
@@ -109,6 +109,11 @@ impl Fetch {
         self.list_remaining_pieces().get(..length / piece_length).filter(|_| is_valid)
     }
 
+    /// Returns whether an origin that has sent pieces still has an attempt. It continues even after a grant has expired.
+    pub fn is_in_transit(&self) -> bool {
+        self.attempts.iter().any(|attempt| attempt.offset < self.received_count)
+    }
+
     fn is_open_at(&self, origin: OriginIndex) -> bool {
         self.origin == origin && !self.is_delayed
     }
@@ -123,6 +128,9 @@ impl Fetch {
 pub(crate) struct Fetcher {
     pub origin_count: usize,
     pub round_trip: Duration,
+    pub measured_round_trip: Option<Duration>,
+    /// The origin that has responded last, and when. The phone probably has a connection to it.
+    last_response: Option<(OriginIndex, Timestamp)>,
     fetches: Vec<Fetch>,
     preferred_origin: OriginIndex,
     last_id: FetchId,
@@ -137,6 +145,8 @@ impl Fetcher {
         Self {
             origin_count: origin_count.max(1),
             round_trip,
+            measured_round_trip: None,
+            last_response: None,
             fetches: Vec::new(),
             preferred_origin: 0,
             last_id: 0,
@@ -171,16 +181,26 @@ impl Fetcher {
         if now < expires_at { timeout } else { FAILOVER_TIMEOUT }
     }
 
+    /// A queued fetch's first keepalive takes any handshake, a round trip and one interval. The second is for jitter.
+    fn get_first_timeout(&self, now: Timestamp, origin: OriginIndex) -> Duration {
+        let is_connected =
+            self.last_response.is_some_and(|(other, time)| other == origin && now - time < ORIGIN_IDLE_TIMEOUT);
+        let round_trip_count = if is_connected { 1 } else { 1 + HANDSHAKE_ROUND_TRIPS };
+        let network_time = self.round_trip.max(self.measured_round_trip.unwrap_or_default() * round_trip_count);
+        ORIGIN_TIMEOUT.max(network_time + 2 * ORIGIN_KEEPALIVE_INTERVAL)
+    }
+
     /// Makes the fetch wait for the preferred origin, and starts an attempt there unless one can still be answered.
     fn send_fetch(&mut self, now: Timestamp, index: usize, outputs: &mut Vec<Output>) {
         let (origin, failover_timeout) = (self.preferred_origin, self.get_failover_timeout(now));
-        // A queued fetch's first keepalive takes a round trip and one interval. The second interval is for jitter.
-        let first_timeout = ORIGIN_TIMEOUT.max(self.round_trip + 2 * ORIGIN_KEEPALIVE_INTERVAL);
+        let first_timeout = self.get_first_timeout(now, origin);
         let fetch = &mut self.fetches[index];
         (fetch.origin, fetch.is_delayed, fetch.timeout_at) = (origin, false, now + first_timeout);
         let is_expired = |attempt: &Attempt| attempt.timed_out_at.is_some_and(|time| now - time >= failover_timeout);
         fetch.cancel_attempts(is_expired, outputs);
-        if fetch.attempts.iter().any(|attempt| attempt.origin == origin) {
+        if let Some(attempt) = fetch.attempts.iter().find(|attempt| attempt.origin == origin) {
+            // The origin has responded since its timeout, so the silence of the others is no failure.
+            fetch.failures = fetch.failures.filter(|_| attempt.timed_out_at.is_some());
             return;
         }
         self.last_id += 1;
@@ -204,6 +224,7 @@ impl Fetcher {
         outputs: &mut Vec<Output>,
     ) -> Option<usize> {
         let (id, is_rejection) = (response.get_fetch_id(), matches!(response, OriginResponse::Rejected { .. }));
+        self.last_response = Some((origin, now));
         let mut answered_index = None;
         for (index, fetch) in self.fetches.iter_mut().enumerate() {
             let Some(attempt) = fetch.attempts.iter_mut().find(|attempt| attempt.origin == origin) else { continue };
@@ -286,6 +307,7 @@ impl Fetcher {
     }
 
     pub fn handle_disconnect(&mut self, now: Timestamp, origin: OriginIndex, outputs: &mut Vec<Output>) -> Vec<Fetch> {
+        self.last_response.take_if(|(other, _)| *other == origin);
         self.fetches.iter_mut().for_each(|fetch| fetch.attempts.retain(|attempt| attempt.origin != origin));
         self.leave_origin(now, origin, outputs)
     }

@@ -391,7 +391,7 @@ fn lacks_recovery_space(codewords: &[(Arc<Codeword>, u32)], storage: &dyn Storag
 
 fn add_symbol_bytes(source_bytes: &mut SourceBytes, manifest: &Manifest, entry: &Entry) {
     *match entry.source {
-        Source::Cache => &mut source_bytes.cache,
+        Source::Cache | Source::Relayed => &mut source_bytes.cache,
         Source::Origin => &mut source_bytes.origin,
         Source::Xor => &mut source_bytes.xor,
         Source::Plain => &mut source_bytes.plain,

@@ -11,6 +11,7 @@ mod download;
 mod fetcher;
 mod interface;
 mod job;
+mod link_meter;
 mod lost_clip;
 mod offered_clip;
 mod phone;

@@ -22,6 +22,8 @@ const ABSENT: u32 = u32::MAX;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Source {
     Cache,
+    /// Fetched for other phones before the request, so it counts like the cache.
+    Relayed,
     Origin,
     Xor,
     Plain,

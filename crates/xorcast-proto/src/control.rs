@@ -549,6 +549,12 @@ pub struct PhoneStatus {
     pub decode_mb_s: u32,
     #[n(4)]
     pub offers: Vec<ClipOffer>,
+    /// The measured rate from the origins. `None` if the phone has fetched nothing recently.
+    #[n(5)]
+    pub downlink_bytes_per_second: Option<u64>,
+    /// The measured round trip to the replicas.
+    #[n(6)]
+    pub round_trip_ms: Option<u32>,
 }
 
 /// A completed clip of which the phone can send every piece with an index below `piece_count`.

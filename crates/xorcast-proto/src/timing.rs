@@ -38,6 +38,10 @@ pub const FRAME_LIFETIME: Duration = Duration::from_millis(500);
 pub const ORIGIN_KEEPALIVE_INTERVAL: Duration = Duration::from_millis(150);
 /// A phone moves its fetches to another origin after this long without a message.
 pub const ORIGIN_TIMEOUT: Duration = Duration::from_millis(450);
+/// A phone closes its connection to an origin after this long without a byte.
+pub const ORIGIN_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+/// TCP, TLS and authentication take one round trip each.
+pub const HANDSHAKE_ROUND_TRIPS: u32 = 3;
 
 /// The decoding rate in MB/s that is assumed for a phone whose rate is unknown.
 pub const DEFAULT_DECODE_MB_S: u32 = 300;

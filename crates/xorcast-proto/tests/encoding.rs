@@ -88,8 +88,18 @@ fn config_update_matches_its_vectors() {
 #[test]
 fn delivery_messages_match_their_vectors() {
     let offers = vec![ClipOffer { content: CONTENT, piece_count: 8, is_withdrawn: false }];
-    let status = PhoneStatus { cell: CELL, has_radio: true, is_sharing: false, decode_mb_s: 300, offers };
-    assert_encoding(PhoneMessage::Status(status), "8202 81 85 03 f5 f4 19012c 81830508f4");
+    let status = PhoneStatus {
+        downlink_bytes_per_second: None,
+        round_trip_ms: None,
+        cell: CELL,
+        has_radio: true,
+        is_sharing: false,
+        decode_mb_s: 300,
+        offers,
+    };
+    assert_encoding(PhoneMessage::Status(status.clone()), "8202 81 85 03 f5 f4 19012c 81830508f4");
+    let status = PhoneStatus { downlink_bytes_per_second: Some(1000), round_trip_ms: Some(40), ..status };
+    assert_encoding(PhoneMessage::Status(status), "8202 81 87 03 f5 f4 19012c 81830508f4 1903e8 1828");
     let segments = PerSegment::from_iter([SegmentProgress { deficit: 300, open_fetch_piece_count: 2 }]);
     let progress =
         Progress { serial: SERIAL, segments, frame_count: 7, latest_round: None, pieces: None, stalled_ms: 0 };

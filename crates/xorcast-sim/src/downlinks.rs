@@ -13,6 +13,8 @@ struct Flow<K, M> {
     key: K,
     /// Each message with its unsent bytes. Never empty.
     queue: VecDeque<(f64, M)>,
+    /// When the first message began to use the link.
+    started_at: Timestamp,
 }
 
 struct Downlink<K, M> {
@@ -62,13 +64,13 @@ impl<K: Copy + PartialEq, M> Downlinks<K, M> {
         let entry = (byte_count as f64, message);
         match link.flows.iter_mut().find(|flow| flow.key == key) {
             Some(flow) => flow.queue.push_back(entry),
-            None => link.flows.push(Flow { key, queue: [entry].into() }),
+            None => link.flows.push(Flow { key, queue: [entry].into(), started_at: now }),
         }
         self.departures.extend(link.get_next_departure().map(|time| (time, phone)));
     }
 
-    /// Returns the next message that has left its link by `now`.
-    pub fn pop(&mut self, now: Timestamp) -> Option<(K, M)> {
+    /// Returns the next message that has left its link by `now`, and how long it has used the link.
+    pub fn pop(&mut self, now: Timestamp) -> Option<(K, M, Duration)> {
         self.get_next_time().filter(|&time| time <= now)?;
         let (_, phone) = self.departures.pop_first()?;
         let link = self.links.get_mut(&phone).expect("each departure has a link");
@@ -78,12 +80,13 @@ impl<K: Copy + PartialEq, M> Downlinks<K, M> {
             (0..link.flows.len()).min_by(|left, right| get_unsent_bytes(left).total_cmp(&get_unsent_bytes(right)))?;
         let flow = &mut link.flows[index];
         let (key, (_, message)) = (flow.key, flow.queue.pop_front()?);
+        let duration = now - std::mem::replace(&mut flow.started_at, now);
         link.flows.retain(|flow| !flow.queue.is_empty());
         match link.get_next_departure() {
             Some(time) => _ = self.departures.insert((time, phone)),
             None => _ = self.links.remove(&phone),
         }
-        Some((key, message))
+        Some((key, message, duration))
     }
 }
 

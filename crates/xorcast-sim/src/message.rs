@@ -4,6 +4,7 @@
 //! a crash discards them.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use xorcast_control::{CellInput, Command, Heartbeat, Output, ProposalId, ReplicaInput};
 use xorcast_origin_core::{ConnectionId, LeaseRequest, VerifiedFill, VerifiedRequest, Voter};
@@ -34,8 +35,16 @@ pub(crate) enum PhoneInput {
 
 #[derive(Debug)]
 pub(crate) enum ProcessInput {
-    Origin(u8, OriginResponse),
-    FillEnded { piece_count: u32, has_failed: bool },
+    /// `transfer` has the bytes of pieces that have arrived since the last input, and their time on the link.
+    Origin {
+        origin: u8,
+        response: OriginResponse,
+        transfer: Option<(u64, Duration)>,
+    },
+    FillEnded {
+        piece_count: u32,
+        has_failed: bool,
+    },
     JobEnded(Box<JobResult>),
     ScrubEnded,
 }

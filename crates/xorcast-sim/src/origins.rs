@@ -10,7 +10,7 @@ use xorcast_origin_core::{
     CONNECTION_WINDOW_BYTES, ConnectionId, LeaseRequest, LeaseVoter, MemorySource, Origin, OriginConfig, OriginOutput,
     Voter,
 };
-use xorcast_proto::timing::ORIGIN_TIMEOUT;
+use xorcast_proto::timing::{ORIGIN_KEEPALIVE_INTERVAL, ORIGIN_TIMEOUT};
 use xorcast_proto::{ContentId, FetchId, OriginResponse, ReplicaIndex, Timestamp, to_bytes_per_second};
 
 use crate::context::{Context, SERVER_DELAY, to_seconds};
@@ -21,9 +21,6 @@ use crate::message::{
 
 /// Distinguishes a process's connection for fills from its connection for fetches.
 const FILL_FLAG: u64 = 1;
-
-/// A phone's client adds a keepalive for each TLS record of a longer response.
-const TLS_RECORD_BYTES: u64 = 16_384;
 
 pub(crate) fn build_connection_id(phone_index: usize, start_count: u32) -> ConnectionId {
     ConnectionId((phone_index as u64) << 32 | u64::from(start_count) << 1)
@@ -145,7 +142,10 @@ impl<'a> Origins<'a> {
                     self.send_outputs(now, origin as u8, statuses, &mut outputs);
                 }
             }
-            while let Some((key, transmission)) = self.downlinks.pop(now) {
+            while let Some((key, mut transmission, link_time)) = self.downlinks.pop(now) {
+                if let Some((_, ProcessInput::Origin { transfer: Some((_, duration)), .. })) = &mut transmission.input {
+                    *duration = link_time;
+                }
                 self.finish_transmission(now, key, transmission);
             }
             while let Some(((origin, connection), byte_count)) = self.flushes.pop_front() {
@@ -278,13 +278,19 @@ impl<'a> Origins<'a> {
         mut byte_count: u64,
         response: OriginResponse,
     ) {
-        let has_rate = self.context.workload.phones[get_phone_index(key.1)].link_mbit_s.is_some();
-        while has_rate && byte_count > TLS_RECORD_BYTES {
-            let keepalive = ProcessInput::Origin(key.0, OriginResponse::Keepalive);
-            self.transmit_bytes(now, key, TLS_RECORD_BYTES, Some((now, keepalive)));
-            byte_count -= TLS_RECORD_BYTES;
+        let is_measured = matches!(response, OriginResponse::Symbols { .. });
+        let build_input = |response, byte_count| {
+            let transfer = is_measured.then_some((byte_count, Duration::ZERO));
+            Some((now, ProcessInput::Origin { origin: key.0, response, transfer }))
+        };
+        // While the bytes of a response arrive, the phone's client adds keepalives.
+        let mbit_s = self.context.workload.phones[get_phone_index(key.1)].link_mbit_s.unwrap_or(f64::INFINITY);
+        let part_bytes = (to_bytes_per_second(mbit_s) * ORIGIN_KEEPALIVE_INTERVAL.as_secs_f64()).ceil() as u64;
+        while byte_count > part_bytes {
+            self.transmit_bytes(now, key, part_bytes, build_input(OriginResponse::Keepalive, part_bytes));
+            byte_count -= part_bytes;
         }
-        self.transmit_bytes(now, key, byte_count, Some((now, ProcessInput::Origin(key.0, response))));
+        self.transmit_bytes(now, key, byte_count, build_input(response, byte_count));
     }
 
     fn transmit_bytes(

@@ -302,6 +302,8 @@ impl Cluster {
 
     pub fn send_status(&mut self, phone: usize, replica: usize) {
         let status = PhoneStatus {
+            downlink_bytes_per_second: None,
+            round_trip_ms: None,
             decode_mb_s: 300,
             cell: self.phones[phone].cell,
             has_radio: true,

@@ -34,6 +34,8 @@ pub(super) struct PlannerLink {
     announcement_times: Option<(Timestamp, Timestamp)>,
     pub planner_clock: PlannerClock,
     pub progress_pace: ProgressPace,
+    /// The measured round trip beyond the venue's. No reply is expected within it.
+    pub extra_delay: Duration,
     silence: Option<Silence>,
     recent_closes: Vec<RecentClose>,
 }
@@ -84,7 +86,8 @@ impl PlannerLink {
     }
 
     pub fn expect_reply(&mut self, now: Timestamp) {
-        self.silence.get_or_insert(Silence { started_at: now, next_report_at: now + PLANNER_TIMEOUT });
+        let started_at = now + self.extra_delay;
+        self.silence.get_or_insert(Silence { started_at, next_report_at: started_at + PLANNER_TIMEOUT });
     }
 
     pub fn stop_expecting_reply(&mut self) {
@@ -127,6 +130,8 @@ impl Phone {
             is_sharing: self.is_sharing(),
             decode_mb_s: self.decode_rate.get_mb_s(),
             offers: self.retained.list_offers(),
+            downlink_bytes_per_second: self.link_meter.get_bytes_per_second(),
+            round_trip_ms: self.link_meter.get_round_trip().map(|time| time.as_millis().try_into().unwrap_or(u32::MAX)),
         }
     }
 
@@ -196,7 +201,7 @@ impl Phone {
                 if Some(epoch) != self.link.epoch {
                     return;
                 }
-                self.handle_progress_ack(serial, is_piece_set_requested);
+                self.handle_progress_ack(now, serial, is_piece_set_requested, outputs);
             }
             _ => return,
         }

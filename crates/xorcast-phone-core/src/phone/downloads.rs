@@ -38,7 +38,10 @@ impl Phone {
         }
         self.cancel_fetches(now, |fetch| fetch.content == content && fetch.purpose == Purpose::Prefetch, outputs);
         let prefetched_pieces = self.prefetches.list_pieces(content, accepted.acceptance.payload.encoding_hash);
-        for (piece, data) in self.retained.list_relay_pieces(content).chain(prefetched_pieces) {
+        for (piece, data) in self.retained.list_relay_pieces(content) {
+            download.append_relayed_piece(piece, data)?;
+        }
+        for (piece, data) in prefetched_pieces {
             download.append_origin_symbols(piece, 0..self.config.geometry.stripe_count, data, None)?;
         }
         self.downloads.push(download);

@@ -36,6 +36,11 @@ impl Phone {
             OriginResponse::SymbolHashes { offset, hashes, .. } => self.receive_hashes(index, offset, hashes),
             OriginResponse::BlockHashes { hashes, .. } => self.receive_block_hashes(index, hashes),
             OriginResponse::Rejected { reason: FetchRejection::Unavailable | FetchRejection::UnknownClip, .. } => false,
+            OriginResponse::Rejected { reason: FetchRejection::Expired, .. }
+                if self.fetcher.get_fetch(index).is_in_transit() =>
+            {
+                false
+            }
             // The acceptance has expired, or its key has been retired. A planner answers a `Resume` with a new one.
             OriginResponse::Rejected { reason: FetchRejection::Expired | FetchRejection::Unauthorized, .. }
                 if purpose == Purpose::Own =>

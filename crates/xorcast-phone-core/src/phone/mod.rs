@@ -5,6 +5,7 @@ mod delayed_orders;
 mod downloads;
 mod fetches;
 mod job_results;
+mod link_measurement;
 mod own_fetches;
 mod pieces;
 mod prefetch;
@@ -33,6 +34,7 @@ use self::sharing::Sharing;
 use crate::decode_rate::DecodeRate;
 use crate::download::Download;
 use crate::fetcher::Fetcher;
+use crate::link_meter::LinkMeter;
 use crate::prefetches::Prefetches;
 use crate::{Output, PhoneConfig, Storage};
 
@@ -54,6 +56,7 @@ pub struct Phone {
     retained: RetainedPieces,
     side_information: SideInformation,
     decode_rate: DecodeRate,
+    link_meter: LinkMeter,
     last_id: u64,
 }
 
@@ -62,6 +65,7 @@ impl Phone {
         Self {
             fetcher: Fetcher::new(config.origin_count, config.control_rtt),
             decode_rate: DecodeRate::new(config.decode_mb_s),
+            link_meter: LinkMeter::default(),
             config,
             storage,
             radio_cell: None,

@@ -44,6 +44,14 @@ impl FrameCounter {
     }
 }
 
+/// An acknowledgement names no report, so only that of a request's first report measures the round trip.
+#[derive(Clone, Copy)]
+enum RoundTripProbe {
+    Unsent,
+    SentAt(Timestamp),
+    Ended,
+}
+
 pub(super) struct ProgressState {
     pub frames: FrameCounter,
     /// Until then, a `Resume` reports a suspension.
@@ -53,6 +61,7 @@ pub(super) struct ProgressState {
     pub stalled_time: Duration,
     /// The time of the first periodic report since the last acknowledgement or `Resume`.
     unacknowledged_since: Option<Timestamp>,
+    round_trip_probe: RoundTripProbe,
     is_piece_set_requested: bool,
     is_resume_due: bool,
 }
@@ -65,6 +74,7 @@ impl ProgressState {
             next_report_at: now + PROGRESS_INTERVAL,
             stalled_time,
             unacknowledged_since: None,
+            round_trip_probe: RoundTripProbe::Unsent,
             is_piece_set_requested: false,
             is_resume_due: false,
         }
@@ -72,11 +82,26 @@ impl ProgressState {
 }
 
 impl Phone {
-    pub(super) fn handle_progress_ack(&mut self, serial: RequestSerial, is_piece_set_requested: bool) {
+    pub(super) fn handle_progress_ack(
+        &mut self,
+        now: Timestamp,
+        serial: RequestSerial,
+        is_piece_set_requested: bool,
+        outputs: &mut Vec<Output>,
+    ) {
         if let Some(index) = self.find_accepted_request(serial) {
             let state = &mut self.accepted_requests[index].progress;
             state.unacknowledged_since = None;
             state.is_piece_set_requested |= is_piece_set_requested;
+            // An acknowledgement that has waited during a stall measures nothing.
+            let has_stalled = now - state.next_report_at >= MIN_STALL || !state.stalled_time.is_zero();
+            if let RoundTripProbe::SentAt(sent_at) =
+                std::mem::replace(&mut state.round_trip_probe, RoundTripProbe::Ended)
+                && self.link_meter.get_round_trip().is_some()
+                && !has_stalled
+            {
+                self.record_round_trip(now, now - sent_at, outputs);
+            }
         }
     }
 
@@ -95,7 +120,8 @@ impl Phone {
                 download.permit_audits(false);
             }
             let unacknowledged_time = now - *request.progress.unacknowledged_since.get_or_insert(now);
-            if unacknowledged_time >= ACKNOWLEDGEMENT_TIMEOUT || request.progress.is_resume_due {
+            if unacknowledged_time >= ACKNOWLEDGEMENT_TIMEOUT + self.link.extra_delay || request.progress.is_resume_due
+            {
                 self.send_resume(now, index, outputs);
             } else {
                 self.send_progress(now, index, outputs);
@@ -147,13 +173,16 @@ impl Phone {
         }
         let progress = self.build_progress(now, index);
         self.link.send_to_planner(PhoneMessage::Progress(progress), outputs);
+        if let probe @ RoundTripProbe::Unsent = &mut self.accepted_requests[index].progress.round_trip_probe {
+            *probe = RoundTripProbe::SentAt(now);
+        }
         self.link.expect_reply(now);
     }
 
     pub(super) fn send_resume(&mut self, now: Timestamp, index: usize, outputs: &mut Vec<Output>) {
         self.detect_suspension(now, index);
         let request = &mut self.accepted_requests[index];
-        request.progress.frames = FrameCounter::default();
+        (request.progress.frames, request.progress.round_trip_probe) = (FrameCounter::default(), RoundTripProbe::Ended);
         (request.progress.unacknowledged_since, request.progress.is_resume_due) = (None, false);
         request.progress.is_piece_set_requested = true;
         let (acceptance, was_suspended) =

@@ -90,7 +90,7 @@ impl Phone {
     /// fetched as a relay before the download started, or has stored since.
     fn classify_source(&self, sender: PhoneId, header: &FrameHeader, target: Term) -> Source {
         if sender == self.config.phone {
-            if self.retained.has_fetched_as_relay(target) { Source::Origin } else { Source::Cache }
+            if self.retained.has_fetched_as_relay(target) { Source::Relayed } else { Source::Cache }
         } else if header.terms.iter().any(|term| term.content != target.content) {
             Source::Xor
         } else {

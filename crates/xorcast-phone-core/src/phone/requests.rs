@@ -106,6 +106,7 @@ impl Phone {
             return self.refuse_locally(now, serial, RefusalReason::TooManyRequests, outputs);
         }
         self.prefetches.stop_attempts(&clip_id);
+        self.remove_expired_rate(now, outputs);
         let request = UndecidedRequest {
             serial,
             clip_id,

@@ -55,6 +55,36 @@ fn timeout_discards_no_response_of_a_slow_or_distant_origin() {
 }
 
 #[test]
+fn planner_learns_of_each_step_of_the_link() {
+    let mut fixture = Fixture::new();
+    let mut measure_link = |byte_count, round_trip_ms| {
+        fixture.log.messages.clear();
+        fixture.apply_input(|phone, now, outputs| {
+            phone.record_transfer(now, byte_count, Duration::from_millis(200), outputs);
+            phone.record_round_trip(now, Duration::from_millis(round_trip_ms), outputs);
+        });
+        let PhoneMessage::Status(status) = &fixture.log.messages.last()?.1 else { panic!("expected a status") };
+        status.downlink_bytes_per_second.zip(status.round_trip_ms)
+    };
+    assert_eq!(measure_link(2000, 300), Some((10_000, 300)));
+    assert_eq!(measure_link(2200, 280), None);
+    assert_eq!(measure_link(2000, 60), Some((10_000, 60)));
+}
+
+#[test]
+fn distant_phone_tries_no_other_origin_before_its_first_response_can_arrive() {
+    let (mut fixture, clip, round_trip) = (Fixture::new(), Clip::new(1, 4), Duration::from_secs(1));
+    fixture.apply_input(|phone, now, outputs| phone.record_round_trip(now, round_trip, outputs));
+    fixture.set_consent(true);
+    fixture.send_message(0, clip.build_fetch(1, Priority::Rescue, vec![1]));
+    let list_origins = |fixture: &Fixture| Vec::from_iter(fixture.log.fetches.iter().map(|fetch| fetch.origin));
+    fixture.advance_time((1 + HANDSHAKE_ROUND_TRIPS) * round_trip + ORIGIN_KEEPALIVE_INTERVAL);
+    assert_eq!(list_origins(&fixture), [0]);
+    fixture.advance_time(ORIGIN_KEEPALIVE_INTERVAL);
+    assert_eq!(list_origins(&fixture), [0, 1]);
+}
+
+#[test]
 fn failover_timeout_grows_to_the_round_trip() {
     let (elapsed, copy_count) = run_final_fetch(Duration::from_secs(5), Duration::ZERO);
     assert!(elapsed < DEADLINE && copy_count <= 4, "{copy_count} copies in {elapsed:?}");
@@ -98,7 +128,6 @@ fn request_needs_the_downlink_only_while_its_fetch_is_behind() {
 
 /// journal/bugs/slow-downlink-gets-duplicates.md
 #[test]
-#[should_panic(expected = "known bug: a standby's rejection discards the pieces that a slow link is carrying")]
 fn started_fetch_continues_after_a_standby_rejects_its_expired_grant() {
     let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 8));
     fixture.start_download(1, &clip);
@@ -114,13 +143,12 @@ fn started_fetch_continues_after_a_standby_rejects_its_expired_grant() {
     assert_eq!(
         fixture.phone.count_open_requests(),
         0,
-        "known bug: a standby's rejection discards the pieces that a slow link is carrying"
+        "a standby's rejection discards the pieces that a slow link is carrying"
     );
 }
 
 /// journal/bugs/slow-downlink-gets-duplicates.md
 #[test]
-#[should_panic(expected = "known bug: one timeout ends a queued fetch after an earlier timeout at the standby")]
 fn timeout_at_a_standby_is_forgotten_while_the_first_origin_responds() {
     let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 4));
     fixture.start_download(1, &clip);
@@ -137,6 +165,6 @@ fn timeout_at_a_standby_is_forgotten_while_the_first_origin_responds() {
     assert_eq!(
         fixture.phone.count_open_requests(),
         0,
-        "known bug: one timeout ends a queued fetch after an earlier timeout at the standby"
+        "one timeout ends a queued fetch after an earlier timeout at the standby"
     );
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
@@ -11,6 +11,7 @@ use xorcast_net::{Address, Backoff, ConnectError, DatagramClient, MessageReader,
 use xorcast_origin_client::{FetchClient, FetchEvent};
 use xorcast_phone_core::OriginIndex;
 use xorcast_phone_core::placement::Placement;
+use xorcast_proto::timing::HANDSHAKE_ROUND_TRIPS;
 use xorcast_proto::{CellId, ConfigUpdate, CoordinatorMessage, OriginRequest, ReplicaIndex};
 
 use super::configuration::Credentials;
@@ -114,8 +115,13 @@ impl super::Driver {
         let (mut backoff, mut was_connected) = (Backoff::new(get_timestamp(), RECONNECT_DELAYS), false);
         let (mut resumptions, mut replacement) = (self.resumptions.subscribe(), None);
         let connect = || async {
-            let credentials = self.get_credentials();
-            (credentials.replica_connector.connect(address, MAX_MESSAGE_BYTES).await, credentials)
+            let (credentials, started_at) = (self.get_credentials(), Instant::now());
+            let result = credentials.replica_connector.connect(address, MAX_MESSAGE_BYTES).await;
+            if result.is_ok() {
+                let round_trip = started_at.elapsed() / HANDSHAKE_ROUND_TRIPS;
+                self.update_delivery(|delivery, now, outputs| delivery.record_round_trip(now, round_trip, outputs));
+            }
+            (result, credentials)
         };
         let connect_replacement = || async {
             Some(connect().await).filter(|(result, _)| matches!(result, Ok(_) | Err(ConnectError::Rejected(_))))
@@ -334,6 +340,9 @@ impl super::Driver {
                         // The network can have returned, and only a planner can reschedule the overdue requests.
                         if response_times.insert(origin_index, now).is_none() {
                             self.connection_retries.send_replace(());
+                        }
+                        if let Some((byte_count, duration)) = client.take_transfer_totals() {
+                            delivery.record_transfer(now, byte_count, duration, outputs);
                         }
                         delivery.handle_origin_response(now, origin_index, response, outputs);
                     }

@@ -28,6 +28,8 @@ impl Planner {
             cell: self.cell_id,
             has_radio: true,
             is_sharing: false,
+            downlink_bytes_per_second: None,
+            round_trip_ms: None,
             decode_mb_s: DEFAULT_DECODE_MB_S,
             offers: Vec::new(),
         };

@@ -200,8 +200,15 @@ impl MockCell {
                 placement.holdings[clip][role].prefix_length = entry.piece_count;
             }
         }
-        let status =
-            PhoneStatus { cell: CellId(0), has_radio: true, is_sharing: false, decode_mb_s: 300, offers: Vec::new() };
+        let status = PhoneStatus {
+            cell: CellId(0),
+            has_radio: true,
+            is_sharing: false,
+            downlink_bytes_per_second: None,
+            round_trip_ms: None,
+            decode_mb_s: 300,
+            offers: Vec::new(),
+        };
         let phone = MockPhone {
             status,
             is_crashed: false,

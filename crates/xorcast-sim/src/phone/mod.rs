@@ -10,6 +10,7 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use xorcast_control::Command;
+use xorcast_proto::timing::HANDSHAKE_ROUND_TRIPS;
 use xorcast_proto::{Assignment, CellId, PhoneId, ReplicaIndex, RequestSerial, Timestamp};
 use xorcast_radio::{Bus, RadioEvent, Station};
 use xorcast_workload::{EventKind, Outcome, TrafficRecord};
@@ -26,9 +27,6 @@ use crate::runtime::Runtime;
 
 /// A phone repeats a failed connection attempt within this time.
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
-
-/// TCP, TLS and authentication take one round trip each.
-const HANDSHAKE_ROUND_TRIPS: u32 = 3;
 
 pub(crate) struct PhoneNode {
     pub id: PhoneId,

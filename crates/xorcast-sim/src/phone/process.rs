@@ -7,13 +7,13 @@ use xorcast_control::Session;
 use xorcast_origin_core::{ConnectionId, verify_request};
 use xorcast_phone_core::placement::Placement;
 use xorcast_phone_core::{Job, Output, Phone, PhoneConfig, RequestEvent};
-use xorcast_proto::timing::DEFAULT_DECODE_MB_S;
+use xorcast_proto::timing::{DEFAULT_DECODE_MB_S, HANDSHAKE_ROUND_TRIPS, ORIGIN_IDLE_TIMEOUT};
 use xorcast_proto::{
     CoordinatorMessage, FetchAuthorization, FetchQuery, OriginRequest, PhoneMessage, Priority, ReplicaIndex, Timestamp,
 };
 use xorcast_radio::{RadioCommand, RadioEvent};
 
-use super::{HANDSHAKE_ROUND_TRIPS, PhoneNode};
+use super::PhoneNode;
 use crate::SimulationError;
 use crate::context::{Context, to_seconds};
 use crate::message::{Message, OriginInput, PhoneInput, ProcessInput};
@@ -21,8 +21,6 @@ use crate::origins::build_connection_id;
 use crate::runtime::Runtime;
 
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
-/// A phone closes its connection to an origin after this long without a byte.
-const ORIGIN_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(super) struct Process {
     pub(super) phone: Phone,
@@ -126,7 +124,11 @@ impl PhoneNode {
         let session = Session::open(&runtime.context.parameters, self.id, now.0, &mut runtime.control_outputs);
         process.sessions[usize::from(replica.0)] = Some(session);
         runtime.send_session_outputs(now, self.id, replica);
-        self.call_phone(now, runtime, |phone, outputs| phone.handle_replica_connected(now, replica, outputs));
+        let round_trip = 2 * runtime.context.get_delay(self.id);
+        self.call_phone(now, runtime, |phone, outputs| {
+            phone.record_round_trip(now, round_trip, outputs);
+            phone.handle_replica_connected(now, replica, outputs)
+        });
         self.placement.machine.set_replica_connected(replica, true);
         self.poll_placement(now, runtime);
     }
@@ -163,7 +165,10 @@ impl PhoneNode {
         let Some(process) = self.process.as_mut().filter(|process| process.connection == connection) else { return };
         let outputs = &mut runtime.phone_outputs;
         match input {
-            ProcessInput::Origin(origin, response) => {
+            ProcessInput::Origin { origin, response, transfer } => {
+                transfer.inspect(|&(byte_count, duration)| {
+                    process.phone.record_transfer(now, byte_count, duration, outputs)
+                });
                 let end = &mut process.origin_connections[usize::from(origin)].end;
                 *end = (*end).max(now + ORIGIN_IDLE_TIMEOUT);
                 process.phone.handle_origin_response(now, origin.into(), response, outputs)

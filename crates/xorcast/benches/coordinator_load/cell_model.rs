@@ -108,7 +108,15 @@ impl CellModel {
 
     fn send_status(&self, index: usize) {
         let is_sharing = fastrand::Rng::with_seed(index as u64).f64() >= self.venue.forecast_refusal_share;
-        let status = PhoneStatus { cell: self.cell, has_radio: true, is_sharing, decode_mb_s: 300, offers: Vec::new() };
+        let status = PhoneStatus {
+            cell: self.cell,
+            has_radio: true,
+            is_sharing,
+            downlink_bytes_per_second: None,
+            round_trip_ms: None,
+            decode_mb_s: 300,
+            offers: Vec::new(),
+        };
         self.phones[index].sender.send(&PhoneMessage::Status(status));
     }
 

@@ -1,21 +1,25 @@
 //! A phone's connections for `OriginRequest` and `OriginResponse`.
 
+mod transfer_meter;
+
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use xorcast_net::{Address, ClusterConfig, ConfigError, ConnectError, Connector, ServerRole, Token};
-use xorcast_proto::timing::ORIGIN_KEEPALIVE_INTERVAL;
+use xorcast_proto::timing::{ORIGIN_IDLE_TIMEOUT, ORIGIN_KEEPALIVE_INTERVAL};
 use xorcast_proto::{OriginRequest, OriginResponse};
 
+use self::transfer_meter::{SocketActivity, TransferMeter};
 use crate::protocol::MAX_RESPONSE_BYTES;
 
 /// A connection with this many unsent requests is closed.
 const MAX_QUEUED_REQUESTS: usize = 2048;
 /// With this many unread responses, the connections stop reading.
 const MAX_QUEUED_RESPONSES: usize = 16;
-/// A connection is closed after this long without a byte.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum FetchEvent {
@@ -30,6 +34,7 @@ pub struct FetchClient {
     connector: Connector,
     origins: Vec<(Address, Option<Connection>)>,
     tasks: JoinSet<()>,
+    meter: Arc<TransferMeter>,
     response_sender: mpsc::Sender<FetchEvent>,
     responses: mpsc::Receiver<FetchEvent>,
 }
@@ -46,6 +51,7 @@ impl FetchClient {
             connector: Connector::for_phone(config, ServerRole::Origin, token)?,
             origins: config.origins.iter().map(|origin| (origin.fetch_address.clone(), None)).collect(),
             tasks: JoinSet::new(),
+            meter: Arc::default(),
             response_sender,
             responses,
         })
@@ -76,10 +82,11 @@ impl FetchClient {
         let (address, connection) = &mut self.origins[origin_index];
         let connection = connection.get_or_insert_with(|| {
             let (requests, receiver) = mpsc::channel(MAX_QUEUED_REQUESTS);
-            let (connector, address, responses) =
-                (self.connector.clone(), address.clone(), self.response_sender.clone());
+            let (connector, address, meter) = (self.connector.clone(), address.clone(), self.meter.clone());
+            let reporter =
+                ResponseReporter { origin_index, responses: self.response_sender.clone(), reported_at: Instant::now() };
             let task = self.tasks.spawn(async move {
-                if let Err(error) = run_connection(connector, &address, origin_index, receiver, responses).await {
+                if let Err(error) = run_connection(connector, &address, receiver, reporter, meter).await {
                     tracing::debug!(%address, %error, "origin connection ended");
                 }
             });
@@ -102,6 +109,11 @@ impl FetchClient {
         }
     }
 
+    /// Returns the bytes that have arrived since the last call while a response was incomplete, and their time.
+    pub fn take_transfer_totals(&self) -> Option<(u64, Duration)> {
+        self.meter.take_totals()
+    }
+
     /// Waits for the next event. Cancel safe.
     pub async fn receive_event(&mut self) -> FetchEvent {
         let ended_task = tokio::select! {
@@ -120,11 +132,23 @@ impl FetchClient {
 async fn run_connection(
     connector: Connector,
     address: &Address,
-    origin_index: usize,
     mut requests: mpsc::Receiver<OriginRequest>,
-    responses: mpsc::Sender<FetchEvent>,
+    mut reporter: ResponseReporter,
+    meter: Arc<TransferMeter>,
 ) -> Result<(), ConnectError> {
-    let (mut reader, mut writer) = connector.connect(address, MAX_RESPONSE_BYTES).await?;
+    let activity = Arc::new(SocketActivity::default());
+    let observer = activity.clone();
+    let observe_bytes = move |bytes: &[u8]| observer.record_bytes(bytes.len());
+    let mut handshake = pin!(connector.connect_with_observer(address, MAX_RESPONSE_BYTES, observe_bytes));
+    let (mut reader, mut writer) = loop {
+        tokio::select! {
+            biased;
+            result = &mut handshake => break result?,
+            () = activity.wait_for_bytes() => { activity.take_byte_count(); }
+        }
+        reporter.send_response(None).await?;
+    };
+    reporter.reported_at = Instant::now();
     let write_requests = async {
         while let Some(request) = requests.recv().await {
             writer.enqueue(&request);
@@ -135,23 +159,54 @@ async fn run_connection(
         Ok(())
     };
     let read_responses = async {
-        let mut reported_at = Instant::now();
-        while let Ok(result) = tokio::time::timeout(IDLE_TIMEOUT, reader.read_bytes()).await {
-            result?;
-            let is_keepalive_due = |reported_at: Instant| reported_at.elapsed() >= ORIGIN_KEEPALIVE_INTERVAL;
-            while let Some(response) =
-                reader.take_buffered()?.or(is_keepalive_due(reported_at).then_some(OriginResponse::Keepalive))
-            {
-                if responses.send(FetchEvent::Response { origin_index, response }).await.is_err() {
-                    return Ok(());
+        // The time of the last read, if that has completed no response.
+        let mut incomplete_at = None;
+        activity.take_byte_count();
+        loop {
+            tokio::select! {
+                biased;
+                result = reader.read_bytes() => result?,
+                () = activity.wait_for_bytes() => {}
+                () = tokio::time::sleep(ORIGIN_IDLE_TIMEOUT) => return Ok(()),
+            }
+            let (byte_count, mut response) = (activity.take_byte_count(), reader.take_buffered()?);
+            // The bytes of a response's first read have arrived at an unknown time, unless they are all of it.
+            if incomplete_at.is_some() || matches!(response, Some(OriginResponse::Symbols { .. })) {
+                meter.record_read(byte_count, incomplete_at);
+            }
+            incomplete_at = response.is_none().then(Instant::now);
+            loop {
+                let is_last = response.is_none();
+                reporter.send_response(response).await?;
+                if is_last {
+                    break;
                 }
-                reported_at = Instant::now();
+                response = reader.take_buffered()?;
             }
         }
-        Ok(())
     };
     tokio::select! {
         result = write_requests => result,
         result = read_responses => result,
+    }
+}
+
+/// Passes one connection's responses to the client.
+struct ResponseReporter {
+    origin_index: usize,
+    responses: mpsc::Sender<FetchEvent>,
+    reported_at: Instant,
+}
+
+impl ResponseReporter {
+    /// `None` stands for bytes that complete no response. It sends a keepalive if one is due.
+    async fn send_response(&mut self, response: Option<OriginResponse>) -> io::Result<()> {
+        let is_keepalive_due = self.reported_at.elapsed() >= ORIGIN_KEEPALIVE_INTERVAL;
+        if let Some(response) = response.or(is_keepalive_due.then_some(OriginResponse::Keepalive)) {
+            let event = FetchEvent::Response { origin_index: self.origin_index, response };
+            self.responses.send(event).await.map_err(|_| io::ErrorKind::BrokenPipe)?;
+            self.reported_at = Instant::now();
+        }
+        Ok(())
     }
 }
