@@ -79,6 +79,7 @@ async fn check_restart(release: &str, release_script: &str) {
     let directory = extract_archive(release);
     let script = r#"
         xorcast seats list | grep A-2
+        call_api ${replica_urls[0]}/v1/takedowns | grep -Fx '{"interview":1}'
         xorcast status | grep -E 'Peering: +off'
         call_api ${replica_urls[0]}/v1/status revoked.token 2>&1 | grep 401
         xorcast phase live
@@ -131,8 +132,9 @@ async fn cluster_of_0_4_0_restarts_without_downloading_a_piece() {
 }
 
 /// Starts a cluster without a recorded match, whose two phones have not reconnected, and runs the script that
-/// `format_script` returns for the token ID of phone 1. Returns the number of phones that `readiness` then counts.
-async fn count_phones_after_script(format_script: impl FnOnce(u64) -> String) -> Value {
+/// `format_script` returns for the token ID of phone 1. Returns the number of phones that `readiness` then counts,
+/// and how many of those it reports as possibly revoked. The archive has one revocation of an unknown token.
+async fn count_phones_after_script(format_script: impl FnOnce(u64) -> String) -> [Value; 2] {
     let _permit = crate::acquire_cluster_permit().await;
     let directory = extract_archive("0.1.0");
     assign_free_ports(directory.path());
@@ -147,11 +149,11 @@ async fn count_phones_after_script(format_script: impl FnOnce(u64) -> String) ->
     let last_script = "xorcast readiness --json > readiness.json; kill $(jobs -pr); wait";
     run_script(directory.path(), &[first_script, &script, last_script].join("\n"));
     let report: Value = serde_json::from_slice(&fs::read(directory.path().join("readiness.json")).unwrap()).unwrap();
-    report["placement"]["enrolled_phone_count"].clone()
+    ["enrolled_phone_count", "possibly_revoked_phone_count"].map(|name| report["placement"][name].clone())
 }
 
 /// Like [`count_phones_after_script`], with the revocation of phone 1 before `later_script`.
-async fn count_phones_after_revocation(is_revoked_by_id: bool, later_script: &str) -> Value {
+async fn count_phones_after_revocation(is_revoked_by_id: bool, later_script: &str) -> [Value; 2] {
     count_phones_after_script(|token_id| match is_revoked_by_id {
         true => format!("xorcast token revoke {token_id}\n{later_script}"),
         false => format!("xorcast token revoke --file phone-1.token\n{later_script}"),
@@ -165,22 +167,15 @@ async fn readiness_omits_a_revoked_phone_that_tries_to_reconnect() {
         xorcast phone --token-file phone-1.token --data-directory phone-1 --no-radio < /dev/null &
         timeout 30 bash -c "until xorcast readiness | grep ' of 1 phones'; do sleep 0.2; done" || true
     "#;
-    assert_eq!(count_phones_after_revocation(false, script).await, 1);
+    assert_eq!(count_phones_after_revocation(false, script).await, [1, 1]);
 }
 
 /// journal/bugs/readiness-counts-phone-revoked-after-upgrade.md
 #[tokio::test]
-#[should_panic(expected = "known bug: readiness counts a revoked phone")]
-async fn readiness_omits_a_revoked_phone_that_stays_offline() {
-    assert_eq!(count_phones_after_revocation(false, "").await, 1, "known bug: readiness counts a revoked phone");
-}
-
-/// journal/bugs/readiness-counts-phone-revoked-after-upgrade.md
-#[tokio::test]
-#[should_panic(expected = "known bug: readiness counts a phone that was revoked by ID")]
-async fn readiness_omits_an_offline_phone_that_was_revoked_by_id() {
-    let phone_count = count_phones_after_revocation(true, "").await;
-    assert_eq!(phone_count, 1, "known bug: readiness counts a phone that was revoked by ID");
+async fn readiness_reports_that_an_offline_phone_can_be_revoked() {
+    for is_revoked_by_id in [false, true] {
+        assert_eq!(count_phones_after_revocation(is_revoked_by_id, "").await, [2, 2]);
+    }
 }
 
 /// journal/bugs/revoked-old-token-hides-phone.md
@@ -190,11 +185,12 @@ async fn readiness_counts_an_offline_phone_after_the_revocation_of_its_unused_to
         xorcast token issue phone --phone-id 2 > unused.token
         xorcast token revoke --file unused.token
     "#;
-    assert_eq!(count_phones_after_script(|_| script.to_owned()).await, 2);
+    assert_eq!(count_phones_after_script(|_| script.to_owned()).await, [2, 1]);
 }
 
 /// Returns whether a rotation after `first_script` renews a phone token from 0.3.0, which `issuer.token` has issued.
-async fn is_token_renewed_after(first_script: &str) -> bool {
+/// `last_script` runs once the replicas have the new keys.
+async fn is_token_renewed_after(first_script: &str, last_script: &str) -> bool {
     let _permit = crate::acquire_cluster_permit().await;
     let directory = extract_archive("0.3.0");
     run_script(directory.path(), "cp secrets/operator.token issuer.token");
@@ -205,9 +201,9 @@ async fn is_token_renewed_after(first_script: &str) -> bool {
             xorcast coordinator --index $index & replica_pids[index]=$!
             until call_api ${replica_urls[index]}/readyz; do sleep 0.2; done
         done
-        timeout 60 bash -c 'until grep -vFf phone-1.token phone-1/renewed-token; do sleep 0.2; done' || true
+        wait_for_renewal() { timeout $1 bash -c 'until grep -vFf phone-1.token phone-1/renewed-token; do sleep 0.2; done'; }
     "#;
-    run_cluster_script(&directory, &[first_script, script].concat());
+    run_cluster_script(&directory, &[first_script, script, last_script].concat());
     let [original, renewed] = ["phone-1.token", "phone-1/renewed-token"]
         .map(|name| Token::load(&directory.path().join(name)).ok().map(|token| token.as_str().to_owned()));
     renewed.is_some() && renewed != original
@@ -215,15 +211,20 @@ async fn is_token_renewed_after(first_script: &str) -> bool {
 
 #[tokio::test]
 async fn rotation_renews_a_phone_token_from_before_the_upgrade() {
-    assert!(is_token_renewed_after("").await);
+    assert!(is_token_renewed_after("", "wait_for_renewal 60").await);
 }
 
 /// journal/bugs/rotation-renews-leaked-tokens.md
 #[tokio::test]
-#[should_panic(expected = "known bug: a rotation renews a revoked issuer's phone token")]
-async fn rotation_renews_no_phone_token_of_a_revoked_issuer() {
-    let is_renewed = is_token_renewed_after("xorcast token revoke --file issuer.token").await;
-    assert!(!is_renewed, "known bug: a rotation renews a revoked issuer's phone token");
+async fn rotation_renews_the_phone_tokens_of_a_possibly_revoked_issuer_only_on_request() {
+    let script = r#"
+        until call_api ${replica_urls[2]}/v1/status | grep '"connected_phone_count":2'; do sleep 0.2; done
+        if wait_for_renewal 5 || xorcast keys retire 2> error.txt; then false; fi
+        grep '2 phones have tokens from before release 0.4.0' error.txt
+        xorcast keys renew-old-tokens
+        wait_for_renewal 60
+    "#;
+    assert!(is_token_renewed_after("xorcast token revoke --file issuer.token", script).await);
 }
 
 #[tokio::test]
