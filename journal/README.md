@@ -25,15 +25,12 @@ The testers' scripts that these files mention are not in the repository.
 - [Eight overloaded workloads serve less than their tests' first floors](bugs/overloaded-workload-shares.md)
 - [A phone's own fill makes its accepted request late](bugs/own-fill-delays-request.md)
 - [Poster reads make an accepted request late](bugs/posters-delay-accepted-request.md)
-- [After an upgrade before the first match, `readiness` counts revoked phones](bugs/readiness-counts-phone-revoked-after-upgrade.md)
 - [Relays with slow transmitters make requests late](bugs/relay-with-slow-radio.md)
 - [Relays that reach no origin make requests late](bugs/relay-without-origin.md)
-- [A repeated token request gets a later expiry](bugs/repeated-token-request-extends-expiry.md)
 - [After a restore, clips keep the layouts of a lost catalog](bugs/restore-adopts-layouts-of-lost-catalog.md)
 - [A restore during a partly installed rotation forms no cluster](bugs/restore-during-rotation.md)
 - [`status` does not name the posters, titles and other writes that a restore undoes](bugs/restore-undoes-unnamed-writes.md)
 - [After a reboot of all replicas on earlier disk images, the old state is served while the origins are down](bugs/rollback-without-origins.md)
-- [A rotation renews the tokens of a revoked issuer](bugs/rotation-renews-leaked-tokens.md)
 - [A sharer that is suspended for under 5 s can transmit after `peering off`](bugs/short-suspension-outlasts-peering.md)
 - [Slow and damaged storage can still be accepted as a cache hit](bugs/slow-cache-check-without-readmission.md)
 - [A slow phone receives up to two copies of its clip, and is late](bugs/slow-downlink-gets-duplicates.md)
@@ -66,6 +63,7 @@ The testers' scripts that these files mention are not in the repository.
 - [A backward step of the servers' clocks made the open requests late](bugs/clock-step-delays-requests.md)
 - [After a restart with a clock that was corrected by hours, running phones were refused](bugs/clock-step-outdates-epochs.md)
 - [After the servers' clocks were corrected backwards, every cell booked the whole origin](bugs/clock-step-overbooks-origin.md)
+- [A replica that won a tie of clocks told phones that their tokens had expired](bugs/clock-tie-expires-tokens.md)
 - [One replica's wrong clock can stop both origins](bugs/clock-tie-stops-origins.md)
 - [A request that ended at a takeover stayed open](bugs/close-ignored-after-takeover.md)
 - [`phase closed` made phones evict pieces while accepted requests were open](bugs/closed-match-evicts.md)
@@ -96,6 +94,7 @@ The testers' scripts that these files mention are not in the repository.
 - [Truncated files of an HLS video replaced a good one](bugs/damaged-hls-files.md)
 - [A running phone never downloaded damaged pieces again](bugs/damaged-pieces-not-repaired.md)
 - [A filling phone did not replace a damaged poster](bugs/damaged-poster-not-stored-again.md)
+- [A running `xorcast dashboard` followed no move or key rotation](bugs/dashboard-command-follows-no-change.md)
 - [The dashboard stayed on a replica without a majority](bugs/dashboard-on-isolated-replica.md)
 - [A phone's default quota ignored later configurations](bugs/default-quota-not-followed.md)
 - [An interrupted `config set` overrode the command that undid it](bugs/delayed-config-overrides-undo.md)
@@ -128,6 +127,7 @@ The testers' scripts that these files mention are not in the repository.
 - [Phones that could not reach the lease holder stored no new clip in a match](bugs/fill-does-not-move-lease.md)
 - [An origin refused the fill of a phone that had lost pieces](bugs/fill-grant-for-stale-record.md)
 - [A fill moves the lease without recording a failover](bugs/fill-hides-origin-failover.md)
+- [A follower that lost only TCP stayed ready for 14 s](bugs/follower-without-tcp-is-ready.md)
 - [A small cell refused requests for arrivals that could not come](bugs/forecast-exceeds-phones.md)
 - [The API committed a foreign certificate authority](bugs/foreign-authority-committed.md)
 - [A former planner sent a cell's fills to the origin](bugs/former-planner-orders-origin-fill.md)
@@ -153,6 +153,7 @@ The testers' scripts that these files mention are not in the repository.
 - [Idle sockets without a token locked out operators and phones](bugs/idle-sockets-block-accept.md)
 - [An added index broke uncompressed audio, and dropped sample groups](bugs/index-changes-playback.md)
 - [A cache stayed above its quota after an interrupted eviction](bugs/interrupted-eviction.md)
+- [An origin that reached no replica accepted revoked tokens](bugs/isolated-origin-accepts-revoked-token.md)
 - [An isolated replica reported that the cluster had lost a change](bugs/isolated-replica-misreports-configuration.md)
 - [Joined MPEG-TS recordings refused their low rendition](bugs/joined-recordings-refuse-low-rendition.md)
 - [A browser could not play two concatenated MPEG-TS recordings](bugs/joined-transport-stream.md)
@@ -244,6 +245,7 @@ The testers' scripts that these files mention are not in the repository.
 - [An origin that was cut from the replicas kept the lease with its old cap and keys](bugs/partitioned-origin-keeps-old-cap.md)
 - [After `peering off`, a takeover made most accepted requests late](bugs/peering-off-takeover.md)
 - [After 8.5 minutes of stalled writes, the console ignored an opt-out](bugs/periodic-saves-exhaust-pool.md)
+- [A phone kept a renewal whose key had been discarded](bugs/phone-keeps-discarded-renewal.md)
 - [The reserves for one lossy receiver and one mover covered one request](bugs/phone-with-several-requests.md)
 - [Phones keep a radio's address that a restore has lost](bugs/phones-keep-lost-radio-address.md)
 - [Phones keep a revision that a restore has lost](bugs/phones-keep-lost-revision.md)
@@ -268,6 +270,7 @@ The testers' scripts that these files mention are not in the repository.
 - [Raising `typical_quota_bytes` evicted placed pieces](bugs/raised-typical-quota-evicts-pieces.md)
 - [`readiness` counted the phones of earlier matches](bugs/readiness-counts-departed-phones.md)
 - [`readiness` briefly counted no phone after `phase placement`](bugs/readiness-counts-no-phone-after-match.md)
+- [After an upgrade before the first match, `readiness` counts revoked phones](bugs/readiness-counts-phone-revoked-after-upgrade.md)
 - [`readiness` reported 89% of requests where the cell served 52%](bugs/readiness-ignores-bus-loss.md)
 - [With `replicas_per_phone`, `readiness` omits phones for about a second](bugs/readiness-lags-with-replicas-per-phone.md)
 - [`readiness` said 100% beside unused quota or unplaced clips, and used the expected supply](bugs/readiness-overstates-placement.md)
@@ -290,6 +293,7 @@ The testers' scripts that these files mention are not in the repository.
 - [A second restore named the wrong takedowns](bugs/repeated-restore-hides-takedowns.md)
 - [Repeating an abandoned `keys rotate` discarded deferred settings](bugs/repeated-rotation-drops-lost-settings.md)
 - [An interrupted and repeated `keys rotate` deleted the keys that it committed](bugs/repeated-rotation-loses-keys.md)
+- [A repeated token request gets a later expiry](bugs/repeated-token-request-extends-expiry.md)
 - [`status` still named a lost low rendition after its repetition](bugs/repeated-update-stays-lost.md)
 - [Replicas on earlier copies of their directories served the old state while the origins were down](bugs/replaced-directories-serve.md)
 - [Replacing an MPEG program stream first downloads the whole current version](bugs/replacement-waits-for-download.md)
@@ -333,6 +337,7 @@ The testers' scripts that these files mention are not in the repository.
 - [Each retry of a slow write added another copy of it to the log](bugs/retry-copies-write.md)
 - [A final refusal had a retry time](bugs/retry-time-of-final-refusal.md)
 - [After `revision = 0`, a restore of a current backup reverted later settings](bugs/revision-reset-reverts-settings.md)
+- [`token revoke` confirmed a mistyped ID](bugs/revocation-confirms-unknown-id.md)
 - [After a restore, a revocation spared the staff tokens that had been issued since the backup](bugs/revocation-misses-later-tokens.md)
 - [Revoking an issuer left its phone tokens valid, and the radio accepted revoked tokens](bugs/revocation-misses-phones-and-radio.md)
 - [Revoking a superseded token hides its phone from `readiness`](bugs/revoked-old-token-hides-phone.md)
@@ -344,6 +349,7 @@ The testers' scripts that these files mention are not in the repository.
 - [A rollout after a replica's crash loop made requests late](bugs/rollout-after-crash-loop-is-late.md)
 - [In `placement`, a rollout without a replacement waited for an idle cluster, and refused nothing](bugs/rollout-without-replacement-never-idle.md)
 - [After a restore as root, a directory that was moved back counted as current](bugs/root-restore-resets-counter.md)
+- [A rotation renews the tokens of a revoked issuer](bugs/rotation-renews-leaked-tokens.md)
 - [`keys rotate` reused the keys of a failed attempt of any age](bugs/rotation-reuses-abandoned-keys.md)
 - [A held-up rollout called a running server "down"](bugs/running-server-called-down.md)
 - [A second suspension was postponed by the first one's duration again](bugs/second-postponement.md)
@@ -400,6 +406,7 @@ The testers' scripts that these files mention are not in the repository.
 - [Takedowns make a phone with a large quota evict other clips](bugs/takedown-evicts-other-clips.md)
 - [Phones keep a taken-down clip while fans request other clips](bugs/takedown-not-purged-under-load.md)
 - [After a takedown or replacement, phones deleted a new clip while its requests were open](bugs/takedown-purges-requested-copies.md)
+- [`GET /v1/takedowns` omitted the takedowns of 0.3.0](bugs/takedowns-omit-earlier-releases.md)
 - [A taken-down ID that ends with an extension names another clip](bugs/taken-down-id-with-extension.md)
 - [After a takeover, the requests of killed apps make an idle venue refuse for 30 s](bugs/takeover-books-dead-requests.md)
 - [A takeover ends the reservation for suspended requests](bugs/takeover-forgets-suspended-requests.md)

@@ -68,3 +68,13 @@ The two named encodings are equal within the noise. CBOR was chosen because it i
 only, since the placement records are byte strings. I had expected `Admit` to be the command that matters, but 15,000 of
 them are 6.6 MB. The placement report is the one: a report from each of 100,000 phones would be 2.3 GB of log, and would
 trigger 90 snapshots instead of 9. Its holdings therefore stay postcard tuples, in one byte string.
+
+## Command levels
+
+Names make a new command possible without a format version, but not safe: an older replica fails on an unknown variant, and
+silently skips an unknown field, after which it diverges. So each replica reports the level that it supports, the leader commits
+the minimum once all have answered, and a proposer rejects a command above the committed level.
+
+Replicas could have committed their own levels instead, but such a record outlasts the downgrade of a replica that is down. The check
+against a higher level is in the decoder of the level itself, so it covers the log, snapshots and backups without a hook in each.
+No command needs a level yet; a new cluster still raises 0 to 1, so the path runs in every test.

@@ -1,6 +1,6 @@
 # A rotation renews the tokens of a revoked issuer
 
-State: open
+State: fixed
 
 An independent model tester (operator) found it on real processes. A key rotation renews connected phones' tokens from 0.3.0 for up to 30 days, even if their issuer is revoked.
 
@@ -10,6 +10,8 @@ An independent model tester (operator) found it on real processes. A key rotatio
 An independent model tester (placement) then revoked an unused issuer, or only the operator token that had created it. A later rotation and `keys retire` locked out every phone with a token from 0.3.0, and no command warned.
 That takes no leak and affects the whole crowd, so the change was undone.
 
-**Left to try.** The operator would have to state at the rotation that tokens have leaked, or `keys retire` would have to refuse while connected phones' tokens are not renewed.
+**Fix.** Only the operator knows whether a token has leaked, so the commands ask. Revoking a token that can have issued such tokens suspends their renewal.
+That is any ID but those of other scopes and of later requests. `keys retire` then refuses, and names the number of phones and both ways on:
+`keys renew-old-tokens`, or `--invalidate-old-tokens`. Without such a revocation, a rotation renews them as before.
 
-**Test.** `rotation_renews_no_phone_token_of_a_revoked_issuer` (system) is expected to fail.
+**Tests.** `rotation_renews_the_phone_tokens_of_a_possibly_revoked_issuer_only_on_request` (system) extends the expected failure.

@@ -62,7 +62,22 @@ pub struct StaffToken {
 /// The staff tokens that a revoked token has issued, directly or through others.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revocation {
+    /// The ID is that of a token that is listed, has been issued recently, has connected, or has issued such a token.
+    /// Another ID is revoked too, but it can be mistyped.
+    #[serde(default)]
+    pub is_known: bool,
     pub revoked_tokens: Vec<StaffToken>,
     /// The caller's own token and those of running origins stay valid, with the tokens that they have issued.
     pub kept_tokens: Vec<StaffToken>,
+}
+
+pub const TOKEN_RENEWAL_PATH: &str = "/v1/token-renewal";
+
+/// Whether a key rotation renews the phone tokens from before release 0.4.0, which name no issuer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenRenewal {
+    /// A token that can have issued them has been revoked, and no operator has resumed the renewal since.
+    pub is_suspended: bool,
+    /// The expected phones that have such a token.
+    pub phone_count: usize,
 }

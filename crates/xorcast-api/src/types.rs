@@ -162,6 +162,9 @@ pub struct PlacementProgress {
     /// The allocation reflects the current catalog and forecast.
     pub is_allocation_current: bool,
     pub enrolled_phone_count: usize,
+    /// Up to this many of those have a revoked token. Release 0.3.0 recorded no phone's, so only a connection shows which.
+    #[serde(default)]
+    pub possibly_revoked_phone_count: usize,
     /// Phones whose records cover their whole assignment. During a match, the earlier clips' rebuild minimums suffice.
     pub complete_phone_count: usize,
     pub assigned_piece_count: u64,

@@ -2,6 +2,7 @@
 //!
 //! Every command is idempotent, so a proposer can repeat one whose outcome is unknown.
 //! The log stores them by [`encode_stored`](crate::encode_stored), so a released name never changes.
+//! After a release, a new variant or a field that changes the effect needs a new [`CommandLevel`](crate::CommandLevel).
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -20,6 +21,15 @@ use xorcast_proto::{
 pub enum Command {
     SetPhase(Phase),
     SetPeering(bool),
+    /// Every replica has reported that it supports this level. A lower one changes nothing.
+    RaiseCommandLevel(crate::CommandLevel),
+    /// Gives all attempts of a token request the time of the first. The response is [`Response::TokenIssuedAt`].
+    RecordTokenRequest {
+        token_id: u64,
+        now: Timestamp,
+    },
+    /// Ends [`xorcast_api::TokenRenewal::is_suspended`].
+    ResumeTokenRenewal,
     /// Publishes all clips or none. A clip whose current version has the same hash keeps that version.
     /// The proposer has verified the manifests. The response is `Published`.
     Publish(Vec<Publication>),
@@ -233,6 +243,7 @@ pub enum Response {
     /// In the order of the publications.
     Published(Vec<ClipVersion>),
     Enrolled(Role),
+    TokenIssuedAt(Timestamp),
     Admitted,
     /// The admission named another version than this current one.
     VersionChanged(ClipVersion),
@@ -277,6 +288,8 @@ pub enum CommandError {
     WriteConflict(String),
     #[error("the cluster's configuration is at revision {revision}, on which this change is not based")]
     StaleConfig { revision: u64 },
+    #[error("not every replica has run a release with this command yet; upgrade and start them all")]
+    OutdatedReplica,
     #[error("{0} requests are open")]
     OpenRequests(usize),
     #[error("the issuer's token has been revoked")]

@@ -12,6 +12,7 @@
 
 mod cell;
 mod command;
+mod command_level;
 mod interface;
 mod replica;
 mod session;
@@ -20,6 +21,7 @@ mod stored_encoding;
 
 pub use cell::*;
 pub use command::*;
+pub use command_level::{CommandLevel, UnsupportedLevel};
 pub use interface::*;
 pub use replica::*;
 pub use session::*;

@@ -16,6 +16,7 @@ use xorcast_net::{
 use xorcast_origin_core::LeaseVoter;
 use xorcast_proto::{CellId, ReplicaIndex, Timestamp, VenueParameters};
 
+use crate::command_level::CheckedProposer;
 use crate::input_lag::InputLag;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
@@ -25,7 +26,7 @@ use crate::origin_tokens::OriginTokens;
 use crate::peer_link::PeerLink;
 use crate::peers::Peers;
 use crate::phone_table::PhoneTable;
-use crate::raft::{Proposer, RaftNode};
+use crate::raft::RaftNode;
 use crate::venue::SharedVenue;
 
 /// What the `replica` thread publishes.
@@ -45,7 +46,10 @@ pub enum ClockState {
     #[default]
     Unknown,
     /// The clock counts as right only because of the replica's index, so the first origin can overrule it.
-    Tied,
+    Tied {
+        /// The lead over the earliest of the tied clocks.
+        lead_s: f64,
+    },
     Confirmed,
     Wrong {
         offset_s: f64,
@@ -53,6 +57,16 @@ pub enum ClockState {
 }
 
 impl ClockState {
+    /// Returns how far the clock can be ahead. A token has expired only if it has by a clock that is this much behind.
+    pub fn get_possible_lead(self) -> std::time::Duration {
+        match self {
+            Self::Tied { lead_s } | Self::Wrong { offset_s: lead_s } => {
+                std::time::Duration::from_secs_f64(lead_s.max(0.0))
+            }
+            Self::Unknown | Self::Confirmed => std::time::Duration::ZERO,
+        }
+    }
+
     pub fn is_wrong(self) -> bool {
         matches!(self, Self::Wrong { .. })
     }
@@ -84,7 +98,7 @@ pub struct Context {
     pub peers: Peers,
     pub venue: Arc<SharedVenue>,
     pub raft: RaftNode<SharedVenue>,
-    pub proposer: Proposer<SharedVenue>,
+    pub proposer: CheckedProposer,
     pub phones: PhoneTable,
     pub verified_tokens: TokenCache,
     pub input_lag: InputLag,
@@ -177,6 +191,7 @@ impl Context {
         let agreeing_origin_count =
             self.origin_survey.lock().list_samples().filter(|(_, sample)| !sample.excludes_clock_offset(0.0)).count();
         NodeReport {
+            command_level: xorcast_control::CommandLevel::SUPPORTED.into(),
             is_clock_confirmed,
             agreeing_origin_count,
             is_ready,

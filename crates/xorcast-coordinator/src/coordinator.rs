@@ -21,6 +21,7 @@ use xorcast_proto::{CellId, ReplicaIndex};
 
 use crate::api::serve_api;
 use crate::cell_driver::drive_cell;
+use crate::command_level::CheckedProposer;
 use crate::context::{CellHandle, Context};
 use crate::leadership::find_successor;
 use crate::mailbox::Mailbox;
@@ -113,6 +114,7 @@ impl Coordinator {
         let open_order_log =
             |path: PathBuf| OrderLog::open(&path).map_err(|cause| CoordinatorError::OrderLog { path, cause });
         let (proposer, proposals) = Proposer::new();
+        let venue = Arc::default();
         let (replica_mailbox, replica_inputs) = Mailbox::new();
         let create_cell = |cell| {
             let (mailbox, inputs) = Mailbox::new();
@@ -133,9 +135,9 @@ impl Coordinator {
                 retired_keys: config.trust.retired_coordinator_keys.clone(),
                 report_key: secrets.get_report_key().clone(),
             })),
-            venue: Arc::default(),
+            venue: Arc::clone(&venue),
             raft: RaftNode::open(&data_directory, ClusterIdentity::new(&config), peers.clone(), file_config.revision)?,
-            proposer,
+            proposer: CheckedProposer { proposer, venue },
             phones: Default::default(),
             verified_tokens: Default::default(),
             input_lag: Default::default(),

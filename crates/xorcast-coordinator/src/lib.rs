@@ -17,6 +17,7 @@ mod attendance;
 mod catalog_feed;
 mod cell_driver;
 mod cell_inputs;
+mod command_level;
 mod commit_stall;
 mod context;
 mod coordinator;

@@ -71,7 +71,8 @@ pub async fn serve_phones(
         context.venue.wait_for_restore_confirmation().await;
         stream.set_user_timeout(USER_TIMEOUT);
         session += 1;
-        let (context, acceptor, phone_runtime) = (context.clone(), acceptor.clone(), Handle::current());
+        let acceptor = acceptor.clone().with_clock_lead(context.clock_state.borrow().get_possible_lead());
+        let (context, phone_runtime) = (context.clone(), Handle::current());
         let catalog = catalog.clone();
         handshake_runtime.spawn(async move {
             let authorize = |claims| {
@@ -197,7 +198,8 @@ fn get_message_cost(message: &PhoneMessage) -> usize {
 async fn close_unauthorized_connections(context: Arc<Context>) {
     loop {
         tokio::time::sleep(TOKEN_CHECK_INTERVAL).await;
-        let (now, revoked_ids) = (get_timestamp(), context.venue.read_state().get_revoked_token_ids().clone());
+        let now = get_timestamp() - context.clock_state.borrow().get_possible_lead();
+        let revoked_ids = context.venue.read_state().get_revoked_token_ids().clone();
         context.phones.visit_connections(|Connection { claims, sender, .. }| {
             if claims.expires_at <= now || claims.is_revoked(|id| revoked_ids.contains(id)) {
                 sender.close();

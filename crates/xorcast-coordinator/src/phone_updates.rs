@@ -13,6 +13,7 @@ const MAX_RENEWED_LIFETIME: Duration = Duration::from_hours(30 * 24);
 
 /// Sends nothing at revision 0, which every phone has from its app, unless a restore can have lost a later one.
 pub fn send_config(context: &Context, config: &ClusterConfig, claims: Claims, sender: &MessageSender) {
+    let is_renewal_suspended = context.venue.read_state().is_renewal_suspended();
     let (committed_revision, restore_unix_s) = {
         let state = context.venue.read_state();
         (state.get_config().revision, state.get_restore_time().0 / 1_000_000)
@@ -25,9 +26,11 @@ pub fn send_config(context: &Context, config: &ClusterConfig, claims: Claims, se
     if config.revision == 0 && lost_revision_end.is_none() {
         return;
     }
+    let is_suspended = claims.group_id.is_none() && is_renewal_suspended;
     let token_key = &context.secrets.token_key;
-    let can_renew =
-        config.trust.is_rotating() && config.trust.token_key.without_previous_key().accepts_signer(token_key);
+    let can_renew = config.trust.is_rotating()
+        && config.trust.token_key.without_previous_key().accepts_signer(token_key)
+        && !is_suspended;
     let renew_token = || {
         let expires_at = claims.expires_at.min(get_timestamp() + MAX_RENEWED_LIFETIME);
         Token::issue(Claims { expires_at, ..claims }, token_key).as_str().to_owned()
@@ -40,7 +43,17 @@ pub fn send_config(context: &Context, config: &ClusterConfig, claims: Claims, se
 pub async fn push_configs(context: Arc<Context>) {
     let mut configs = context.latest_config.subscribe();
     configs.mark_changed();
-    while configs.changed().await.is_ok() {
+    let (mut writes, mut was_suspended) = (context.venue.write_revision.subscribe(), false);
+    loop {
+        let has_other_config = tokio::select! {
+            _ = configs.changed() => true,
+            _ = writes.changed() => false,
+        };
+        let is_suspended = context.venue.read_state().is_renewal_suspended();
+        let has_resumed = std::mem::replace(&mut was_suspended, is_suspended) && !is_suspended;
+        if !has_other_config && !has_resumed {
+            continue;
+        }
         let (config, mut connections) = (context.get_latest_config(), Vec::new());
         context.phones.visit_connections(|connection| connections.push((connection.claims, connection.sender.clone())));
         for (claims, sender) in connections {

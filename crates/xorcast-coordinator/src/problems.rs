@@ -89,7 +89,7 @@ pub fn list_server_problems(context: &Context) -> Vec<Problem> {
     match *context.clock_state.borrow() {
         ClockState::Unknown => {}
         ClockState::Wrong { offset_s } => problems.push(describe_clock(&format!("replica {own_index}"), offset_s)),
-        ClockState::Tied | ClockState::Confirmed => {
+        ClockState::Tied { .. } | ClockState::Confirmed => {
             problems.extend(list_wrong_clocks("replica", &replicas).chain(list_wrong_clocks("origin", &origins)))
         }
     }

@@ -39,7 +39,7 @@ pub async fn drive_replica(
         std::future::pending::<()>().await;
     }
     let mut clock_states = context.clock_state.subscribe();
-    let is_decided = |state: &ClockState| !matches!(state, ClockState::Unknown | ClockState::Tied);
+    let is_decided = |state: &ClockState| !matches!(state, ClockState::Unknown | ClockState::Tied { .. });
     drop(tokio::time::timeout(CLOCK_CHECK_TIMEOUT, clock_states.wait_for(is_decided)).await);
     finish_restore(&context).await?;
     check_geometry(&context.venue.read_state(), &context.config).map_err(io::Error::other)?;

@@ -16,6 +16,7 @@ use xorcast_net::{
 };
 
 use crate::admission_pause::control_admission;
+use crate::command_level::raise_command_level;
 use crate::context::{ClockState, Context};
 use crate::deferred_merge::run_deferred_merges;
 use crate::restore::{MergeScope, merge_lost_config};
@@ -35,6 +36,7 @@ pub async fn supervise_replica(context: Arc<Context>, data_directory: PathBuf) -
     tokio::select! {
         Err(error) = survey_servers(&context) => Err(error),
         Err(error) = control_admission(&context) => Err(error),
+        never = raise_command_level(&context) => match never {},
         never = run_deferred_merges(&context) => match never {},
         result = follow_configs(&context, data_directory) => result.map(|()| Stop::Exit),
         result = apply_configs(&context) => result.map(|()| Stop::Restart { clock_step_s: 0.0 }),
@@ -189,8 +191,10 @@ async fn check_clock(context: &Context) -> f64 {
         let offset_s = -reference.clock_offset_s;
         let state = if reference.excludes_clock_offset(0.0) {
             ClockState::Wrong { offset_s }
-        } else if survey.list_tied_clocks(reference).next().is_some() {
-            ClockState::Tied
+        } else if let Some(lead_s) =
+            survey.list_tied_clocks(reference).map(|other| -other.clock_offset_s).reduce(f64::max)
+        {
+            ClockState::Tied { lead_s }
         } else {
             ClockState::Confirmed
         };

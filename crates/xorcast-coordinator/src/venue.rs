@@ -5,7 +5,7 @@ use std::io;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::watch;
-use xorcast_control::{Command, LegacyState, Response, VenueState, decode_stored, encode_stored};
+use xorcast_control::{Command, CommandLevel, LegacyState, Response, VenueState, decode_stored, encode_stored};
 use xorcast_proto::ListingRevision;
 
 use crate::raft::{Application, FORMAT_VERSION, StateEncoder};
@@ -19,6 +19,8 @@ pub struct SharedVenue {
     pub write_revision: watch::Sender<u64>,
     /// The highest write revision whose catalog record an origin has reported to this replica as stored.
     pub remembered_revision: watch::Sender<u64>,
+    /// Follows [`VenueState::get_command_level`]. A thread that holds the state can read it.
+    pub command_level: Mutex<CommandLevel>,
     /// Follows [`VenueState::get_listing_revision`].
     pub listing_revision: watch::Sender<ListingRevision>,
 }
@@ -50,6 +52,7 @@ impl SharedVenue {
     fn update_state<T>(&self, update: impl FnOnce(&mut VenueState) -> T) -> T {
         let mut state = self.state.write();
         let result = update(&mut state);
+        *self.command_level.lock() = state.get_command_level();
         let revision = state.get_write_revision();
         self.write_revision.send_if_modified(|published| std::mem::replace(published, revision) != revision);
         let revision = state.get_listing_revision();

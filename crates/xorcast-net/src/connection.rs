@@ -121,11 +121,21 @@ impl Connector {
 pub struct Acceptor {
     tls: ServerTls,
     token_key: Arc<VerifyingKey>,
+    clock_lead: Duration,
 }
 
 impl Acceptor {
     pub fn new(config: &ClusterConfig, identity: &TlsIdentity) -> Result<Self, ConfigError> {
-        Ok(Self { tls: ServerTls::new(build_server_tls(identity, None)?), token_key: Arc::new(config.trust.token_key) })
+        Ok(Self {
+            tls: ServerTls::new(build_server_tls(identity, None)?),
+            token_key: Arc::new(config.trust.token_key),
+            clock_lead: Duration::ZERO,
+        })
+    }
+
+    /// Checks expiries by a clock that is `clock_lead` behind this process's.
+    pub fn with_clock_lead(self, clock_lead: Duration) -> Self {
+        Self { clock_lead, ..self }
     }
 
     /// Runs the server's side of the handshake. `authorize` gets the claims of an authentic, unexpired token;
@@ -157,7 +167,7 @@ impl Acceptor {
         authorize: impl FnOnce(Claims) -> Result<T, TokenError>,
     ) -> Result<(T, (server::TlsStream<AcceptedStream>, PeerProtocol)), ConnectError> {
         let check_token = |token: Option<Token>| {
-            authorize(token.ok_or(TokenError::Missing)?.verify(&self.token_key, get_timestamp())?)
+            authorize(token.ok_or(TokenError::Missing)?.verify(&self.token_key, get_timestamp() - self.clock_lead)?)
         };
         run_handshake(accept_client(&self.tls, stream, check_token)).await
     }

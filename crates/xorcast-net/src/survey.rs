@@ -50,6 +50,9 @@ pub struct NodeReport {
     /// The program's version.
     pub version: String,
     pub protocol_version: u16,
+    /// The highest level of replicated commands that a replica supports.
+    #[serde(default)]
+    pub command_level: u32,
     /// The revision of the configuration that is in effect.
     pub config_revision: u64,
     /// The server is a replica that must restart to apply `latest_config`.
@@ -117,6 +120,7 @@ impl NodeReport {
         Self {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             protocol_version: PROTOCOL_VERSION,
+            command_level: 0,
             config_revision,
             needs_restart: false,
             latest_config: latest_config.to_toml(),

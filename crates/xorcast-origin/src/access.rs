@@ -11,8 +11,8 @@ use std::time::{Duration, Instant};
 use axum::http::{HeaderMap, StatusCode};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Notify, watch};
-use xorcast_api::{ApiClient, OriginPolicy, Phase};
-use xorcast_net::{BulkGroup, Claims, ClusterConfig, Scope, TokenCache, TokenError, get_timestamp};
+use xorcast_api::{ApiClient, OriginPolicy, Phase, REVOKED_TOKENS_PATH};
+use xorcast_net::{Address, BulkGroup, Claims, ClusterConfig, Scope, TokenCache, TokenError, get_timestamp};
 use xorcast_proto::Timestamp;
 
 use crate::http_error::HttpError;
@@ -20,6 +20,7 @@ use crate::lock_mutex;
 use crate::state_file::StateFile;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const ORIGIN_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A replica's answer counts toward the majority for this long after the request.
 pub const POLICY_LIFETIME: Duration = Duration::from_secs(3);
 /// One token ID per line, within the data directory.
@@ -45,6 +46,13 @@ struct PolicyState {
 }
 
 impl PolicyState {
+    /// Returns whether one of `token_ids` is new.
+    fn add_revocations(&mut self, token_ids: impl IntoIterator<Item = u64>) -> bool {
+        let revoked_count = self.revoked_token_ids.len();
+        self.revoked_token_ids.extend(token_ids);
+        self.revoked_token_ids.len() > revoked_count
+    }
+
     fn has_majority(&mut self, replica_count: usize) -> bool {
         self.answers.retain(|_, (requested_at, _)| requested_at.elapsed() < POLICY_LIFETIME);
         2 * self.answers.len() > replica_count
@@ -131,10 +139,7 @@ impl AccessControl {
             match api.get_origin_policy().await {
                 Ok(policy) => {
                     if self.record_answer(replica_index, requested_at, policy) {
-                        self.revocation_signal.notify_waiters();
-                        // A stalled disk must not stop the polling, which brings the next revocation.
-                        let access = self.clone();
-                        tokio::task::spawn_blocking(move || access.save_revocations());
+                        self.publish_revocations();
                     }
                 }
                 Err(error) => tracing::debug!(replica_index, %error, "cannot read the origin policy"),
@@ -145,6 +150,26 @@ impl AccessControl {
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// Polls another origin forever, which can have revocations from replicas that this one does not reach.
+    pub async fn follow_origin(self: Arc<Self>, client: reqwest::Client, address: Address) {
+        loop {
+            let request = client.get(address.format_url(REVOKED_TOKENS_PATH)).timeout(POLICY_LIFETIME);
+            match async { request.send().await?.error_for_status()?.json::<Vec<u64>>().await }.await {
+                Ok(ids) if lock_mutex(&self.policy).add_revocations(ids.iter().copied()) => self.publish_revocations(),
+                Ok(_) => {}
+                Err(error) => tracing::debug!(%address, %error, "cannot read an origin's revocations"),
+            }
+            tokio::time::sleep(ORIGIN_POLL_INTERVAL).await;
+        }
+    }
+
+    fn publish_revocations(self: &Arc<Self>) {
+        self.revocation_signal.notify_waiters();
+        // A stalled disk must not stop the polling, which brings the next revocation.
+        let access = self.clone();
+        tokio::task::spawn_blocking(move || access.save_revocations());
     }
 
     /// Returns whether `answer` has a new revocation.
@@ -167,8 +192,6 @@ impl AccessControl {
         if policy.phase != Some(Phase::Placement) {
             self.free_connections.reset_connections();
         }
-        let revoked_count = policy.revoked_token_ids.len();
-        policy.revoked_token_ids.extend(answer.revoked_token_ids);
-        policy.revoked_token_ids.len() > revoked_count
+        policy.add_revocations(answer.revoked_token_ids)
     }
 }

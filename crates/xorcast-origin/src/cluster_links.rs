@@ -49,6 +49,7 @@ impl ClusterLinks {
         let peer_addresses: Vec<_> = peers.clone().map(|(_, peer)| peer.http_address.clone()).collect();
         context.library.set_peers(peer_addresses.clone());
         for (index, peer) in peers {
+            tasks.spawn(context.access.clone().follow_origin(self.origin_client.clone(), peer.http_address.clone()));
             let (address, client) = (peer.http_address.clone(), self.origin_client.clone());
             let request_votes = context.pacer.clone().request_votes(Voter::Origin(index), address, client);
             let mut is_caught_up = context.surveyor.is_caught_up.subscribe();

@@ -134,7 +134,8 @@ async fn list_revoked_tokens(
     State(context): State<Arc<Context>>,
     headers: HeaderMap,
 ) -> Result<Json<Vec<u64>>, HttpError> {
-    context.access.authenticate_request(&headers)?.require_scope(Scope::Viewer)?;
+    let claims = context.access.authenticate_request(&headers)?;
+    claims.require_scope(Scope::Origin).or(claims.require_scope(Scope::Viewer))?;
     Ok(Json(context.access.list_revoked_token_ids()))
 }
 

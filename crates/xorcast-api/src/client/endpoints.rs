@@ -210,6 +210,14 @@ impl ApiClient {
         Ok(self.send_with_failover(Method::DELETE, &path, |request| request).await?.json().await?)
     }
 
+    pub async fn get_token_renewal(&self) -> Result<TokenRenewal, ApiError> {
+        self.get_json(TOKEN_RENEWAL_PATH).await
+    }
+
+    pub async fn resume_token_renewal(&self) -> Result<TokenRenewal, ApiError> {
+        Ok(self.send_with_failover(Method::POST, TOKEN_RENEWAL_PATH, |request| request).await?.json().await?)
+    }
+
     /// Returns the text of the committed cluster configuration.
     pub async fn get_config(&self) -> Result<String, ApiError> {
         Ok(self.send_with_failover(Method::GET, "/v1/config", |request| request).await?.text().await?)

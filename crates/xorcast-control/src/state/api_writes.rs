@@ -204,6 +204,7 @@ fn can_undo_later_writes(command: &Command) -> bool {
         SetPhase(_)
             | ChangePhase(_)
             | SetPeering(_)
+            | ResumeTokenRenewal
             | ImportSeats(_)
             | Publish(_)
             | UpdateClips(_)

@@ -31,6 +31,16 @@ pub(super) struct Attendance {
     connections: FxHashMap<PhoneId, (Period, TokenIds)>,
 }
 
+impl Attendance {
+    pub(super) fn list_token_ids(&self) -> impl Iterator<Item = TokenIds> {
+        self.connections.values().map(|&(_, token_ids)| token_ids)
+    }
+
+    pub(super) fn has_token_issuer(&self, phone: PhoneId) -> bool {
+        self.connections.get(&phone).is_some_and(|(_, (_, group_id))| group_id.is_some())
+    }
+}
+
 impl VenueState {
     pub fn get_attendance_period(&self) -> Period {
         let match_number = self.totals.history.get_last_match().map_or(0, |record| record.number);

@@ -12,6 +12,7 @@ mod configuration;
 mod demand;
 mod expired_requests;
 mod frozen_layouts;
+mod issued_tokens;
 mod legacy;
 mod listing;
 mod match_history;
@@ -36,6 +37,7 @@ pub use api_writes::{WriteConditions, WriteId};
 use attendance::Attendance;
 use catalog::{Catalog, validate_catalog_command};
 use expired_requests::ExpiredRequest;
+use issued_tokens::IssuedTokens;
 pub use legacy::LegacyState;
 pub use listing::CatalogSnapshot;
 use operations::Operations;
@@ -50,7 +52,7 @@ use xorcast_admission::{ArrivalHistory, Booking, OriginLedger};
 use xorcast_planner::{PlacementRecord, PlacementView};
 use xorcast_proto::{CellId, ContentId, Layout, PhoneId, RefusalReason, RequestId, Timestamp};
 
-use crate::{Command, CommandError, MAX_CLIP_COUNT, OriginHealth, Phase, Response, StoredConfig};
+use crate::{Command, CommandError, CommandLevel, MAX_CLIP_COUNT, OriginHealth, Phase, Response, StoredConfig};
 
 /// A planner that has missed more placement reports than this rereads the records of all its phones.
 const CHANGED_PHONES_CAPACITY: usize = 4096;
@@ -65,12 +67,15 @@ struct OpenRequest {
 /// The replicated state. A clone takes milliseconds, so a driver clones it and serializes the clone without a lock.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct VenueState {
+    /// It is the first field, so that an executable of a lower level fails on it, and not on a name that it lacks.
+    command_level: CommandLevel,
     phase: Phase,
     /// The next content ID when the current or latest match went live.
     first_live_content: ContentId,
     is_peering_enabled: bool,
     seats: BTreeMap<String, CellId>,
     revoked_token_ids: BTreeSet<u64>,
+    issued_tokens: IssuedTokens,
     catalog: Catalog,
     allocation: CommittedAllocation,
     phones: PhoneTable,
@@ -100,11 +105,13 @@ pub struct VenueState {
 impl Default for VenueState {
     fn default() -> Self {
         Self {
+            command_level: CommandLevel::default(),
             phase: Phase::Placement,
             first_live_content: ContentId(0),
             is_peering_enabled: true,
             seats: BTreeMap::new(),
             revoked_token_ids: BTreeSet::new(),
+            issued_tokens: IssuedTokens::default(),
             catalog: Catalog::default(),
             allocation: CommittedAllocation::default(),
             phones: PhoneTable::default(),
@@ -141,6 +148,11 @@ impl VenueState {
                 self.set_phase(phase, self.phase == Phase::Placement || self.write_revisions.is_closed_outside_match());
             }
             Command::SetPeering(is_enabled) => self.is_peering_enabled = is_enabled,
+            Command::RaiseCommandLevel(level) => self.command_level = self.command_level.max(level),
+            Command::RecordTokenRequest { token_id, now } => {
+                return Ok(Response::TokenIssuedAt(self.issued_tokens.record_request(token_id, now)));
+            }
+            Command::ResumeTokenRenewal => self.issued_tokens.is_renewal_suspended = false,
             Command::Publish(ref publications) => {
                 self.limit_retired_versions();
                 let first_content = self.catalog.next_content;
@@ -319,6 +331,10 @@ impl VenueState {
 
     pub(crate) fn get_catalog_revision(&self) -> u64 {
         self.catalog.revision
+    }
+
+    pub fn get_command_level(&self) -> CommandLevel {
+        self.command_level
     }
 
     pub(crate) fn get_placement_revision(&self) -> u64 {

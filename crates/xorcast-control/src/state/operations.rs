@@ -163,9 +163,11 @@ impl VenueState {
         for (token, _) in self.operations.staff_tokens.values() {
             issued_tokens.entry(token.issuer_token_id).or_default().push(token);
         }
-        let (mut revocation, mut pending_ids) = (Revocation::default(), vec![token_id]);
+        let mut revocation = Revocation { is_known: self.is_token_known(token_id), ..Revocation::default() };
+        let (mut pending_ids, mut revoked_ids) = (vec![token_id], Vec::new());
         while let Some(token_id) = pending_ids.pop() {
             self.revoked_token_ids.insert(token_id);
+            revoked_ids.push(token_id);
             self.revoked_token_ids.extend((!keeps_phone_tokens).then(|| get_phone_group_id(token_id)));
             for token in issued_tokens.remove(&token_id).unwrap_or_default() {
                 if kept_token_ids.contains(&token.token_id) {
@@ -176,6 +178,13 @@ impl VenueState {
                 }
             }
         }
+        if !keeps_phone_tokens {
+            self.suspend_renewal_for(&revoked_ids);
+        }
         revocation
+    }
+
+    pub(super) fn list_staff_tokens(&self) -> impl Iterator<Item = &StaffToken> {
+        self.operations.staff_tokens.values().map(|(token, _)| token)
     }
 }

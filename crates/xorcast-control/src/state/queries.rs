@@ -200,6 +200,7 @@ impl VenueState {
                 .list_current()
                 .filter(|clip| self.phones.count_holders(clip.slot) == 0)
                 .count(),
+            possibly_revoked_phone_count: self.count_possibly_revoked_phones(),
             ..PlacementProgress::default()
         };
         let mut phones: Vec<_> =

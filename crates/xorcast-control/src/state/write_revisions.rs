@@ -24,6 +24,7 @@ enum Target {
     Phase,
     Peering,
     Seats,
+    TokenRenewal,
     Clip(String),
     Config,
     /// See [`Command::RecordCaller`]. No write conflicts with it.
@@ -66,6 +67,7 @@ impl WriteRevisions {
         Err(CommandError::WriteConflict(match target {
             Target::Phase | Target::ClosureOutsideMatch => "the phase".to_owned(),
             Target::Peering => "the peering switch".to_owned(),
+            Target::TokenRenewal => "the tokens".to_owned(),
             Target::Seats => "the seat map".to_owned(),
             Target::Config => "the configuration".to_owned(),
             Target::Clip(clip_id) => format!("clip {clip_id:?}"),
@@ -76,7 +78,9 @@ impl WriteRevisions {
     /// A rejected write counts too: a takedown that finds no clip must still supersede a delayed publication.
     pub(super) fn record_write(&mut self, command: &Command, is_rejected: bool) {
         self.latest += 1;
-        for target in list_targets(command) {
+        // A revocation conflicts with nothing, but a delayed request to resume the renewal must not follow it.
+        let revoked_target = matches!(command, Command::RevokeToken { .. }).then_some(Target::TokenRenewal);
+        for target in list_targets(command).into_iter().chain(revoked_target) {
             if is_rejected && !self.by_target.contains_key(&target) {
                 self.rejected_targets.insert(target, self.latest);
             } else {
@@ -96,6 +100,7 @@ fn list_targets(command: &Command) -> Vec<Target> {
     match command {
         Command::SetPhase(_) | Command::ChangePhase(_) => vec![Target::Phase],
         Command::SetPeering(_) => vec![Target::Peering],
+        Command::ResumeTokenRenewal => vec![Target::TokenRenewal],
         Command::ImportSeats(_) => vec![Target::Seats],
         Command::SetConfig { .. } => vec![Target::Config],
         Command::Publish(clips) => clips.iter().map(|clip| create_clip_target(&clip.clip_id)).collect(),

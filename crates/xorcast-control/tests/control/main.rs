@@ -11,6 +11,7 @@ mod consent;
 mod delayed_reports;
 mod demand;
 mod evictions;
+mod issued_tokens;
 mod legacy;
 mod origins;
 mod ownership;

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, StatusCode};
@@ -18,7 +17,7 @@ use super::body::receive_body;
 use super::error::HttpError;
 use super::handler::wait_for_commit;
 use super::restoration::require_origin_memories;
-use crate::context::{ClockState, Context};
+use crate::context::Context;
 use crate::problems::{describe_awaited_origin, describe_unconfirmed_restore};
 use crate::restore::needs_origin_check;
 
@@ -121,8 +120,8 @@ async fn end_origin_wait(context: &Context, claims: &Claims) -> Result<(), HttpE
 /// Uses the committed keys, although the replica may not have restarted with them yet.
 fn authenticate_token(context: &Context, headers: &HeaderMap) -> Result<Claims, HttpError> {
     let config = context.get_committed_config().map_err(HttpError::for_unavailable_service)?;
-    let is_clock_wrong = context.clock_state.borrow().is_wrong();
-    let result = match config.trust.token_key == context.config.trust.token_key && !is_clock_wrong {
+    let is_clock_ahead = !context.clock_state.borrow().get_possible_lead().is_zero();
+    let result = match config.trust.token_key == context.config.trust.token_key && !is_clock_ahead {
         true => context.verified_tokens.authenticate_request(headers, &context.config),
         false => authenticate_request_at(headers, &config, get_expiry_check_time(context)),
     };
@@ -130,13 +129,9 @@ fn authenticate_token(context: &Context, headers: &HeaderMap) -> Result<Claims, 
     check_validity(context, &claims).map(|()| claims)
 }
 
-/// Returns the reference clock's time if this replica's is ahead of it. The replica still votes on the cap lease then,
-/// so it must not take the origins' token for expired.
+/// A replica whose clock is ahead still votes on the origins' cap, so it must not take their token for expired.
 fn get_expiry_check_time(context: &Context) -> Timestamp {
-    match *context.clock_state.borrow() {
-        ClockState::Wrong { offset_s } if offset_s > 0.0 => get_timestamp() - Duration::from_secs_f64(offset_s),
-        _ => get_timestamp(),
-    }
+    get_timestamp() - context.clock_state.borrow().get_possible_lead()
 }
 
 fn check_validity(context: &Context, claims: &Claims) -> Result<(), HttpError> {

@@ -49,6 +49,7 @@ pub fn describe_command(command: &Command) -> Option<String> {
     Some(match command {
         Command::ChangePhase(phase) => format!("set the phase to {}", phase.as_str()),
         Command::SetPeering(is_enabled) => format!("set peering to {is_enabled}"),
+        Command::ResumeTokenRenewal => "resume the renewal of phone tokens without an issuer".to_owned(),
         Command::ImportSeats(seats) => {
             let hash = xorcast_coding::hash_bytes(&xorcast_proto::wire::encode_message(seats));
             format!("import {} seats with hash {}", seats.len(), xorcast_coding::format_hash(&hash))

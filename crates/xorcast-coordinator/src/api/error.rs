@@ -66,9 +66,10 @@ impl From<CommandError> for HttpError {
                 Self::new(StatusCode::CONFLICT, error).with_code(ErrorCode::VersionConflict)
             }
             CommandError::MissingPart(_) => Self::new(StatusCode::CONFLICT, error).with_code(ErrorCode::MissingPart),
-            CommandError::StaleConfig { .. } | CommandError::SupersededWrite | CommandError::MatchIsLive => {
-                Self::new(StatusCode::CONFLICT, error)
-            }
+            CommandError::StaleConfig { .. }
+            | CommandError::SupersededWrite
+            | CommandError::OutdatedReplica
+            | CommandError::MatchIsLive => Self::new(StatusCode::CONFLICT, error),
             CommandError::WriteConflict(_) => Self::for_unavailable_service(error),
             CommandError::OpenRequests(count) => Self::for_wait(format_args!(
                 "the open requests to finish ({count} now); the phase closed stops new ones"

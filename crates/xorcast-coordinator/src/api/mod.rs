@@ -84,6 +84,8 @@ fn build_router(context: Arc<Context>) -> Router {
         ("/v1/tokens", get(tokens::list_tokens), Operate, Linearizable),
         ("/v1/tokens", post(tokens::issue_token), IssuePhoneTokens, Linearizable),
         ("/v1/tokens/{token_id}", delete(tokens::revoke_token), Operate, Linearizable),
+        (xorcast_api::TOKEN_RENEWAL_PATH, get(tokens::get_renewal), Operate, Linearizable),
+        (xorcast_api::TOKEN_RENEWAL_PATH, post(tokens::resume_renewal), Operate, Linearizable),
         ("/v1/config", get(configuration::get_config), View, Linearizable),
         ("/v1/config", put(configuration::set_config), Operate, Linearizable),
         ("/v1/manifests", get(configuration::list_manifests), Edit, Linearizable),

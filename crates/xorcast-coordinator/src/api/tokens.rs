@@ -7,7 +7,8 @@ use axum::http::StatusCode;
 use axum::{Extension, Json};
 use serde::Deserialize;
 use xorcast_api::{
-    IssuedToken, MAX_TOKEN_LIFETIME_S, Revocation, StaffToken, TokenRequest, TokenScope, get_phone_group_id,
+    IssuedToken, MAX_TOKEN_LIFETIME_S, Revocation, StaffToken, TokenRenewal, TokenRequest, TokenScope,
+    get_phone_group_id,
 };
 use xorcast_control::{Command, Response};
 use xorcast_csv::normalize_id;
@@ -72,6 +73,12 @@ pub async fn issue_token(
     if let Some(write_id) = committer.conditions.write_id {
         claims.id = (u128::from_le_bytes(write_id) >> (u128::BITS - f64::MANTISSA_DIGITS)) as u64;
     }
+    // They also share the time of the first, so that each gets the same token.
+    let command = Command::RecordTokenRequest { token_id: claims.id, now: get_timestamp() };
+    let Response::TokenIssuedAt(issued_at) = wait_for_commit(context.proposer.commit_command(&command)).await? else {
+        unreachable!("the response to RecordTokenRequest is TokenIssuedAt");
+    };
+    claims.expires_at = issued_at + Duration::from_secs(lifetime_s);
     let (token_id, expires_at_unix_s) = (claims.id, to_unix_seconds(claims.expires_at));
     committer.audit_entry.describe_request(format!("issue token {token_id} of {claimed_scope:?} for {lifetime_s} s"));
     if scope != TokenScope::Phone {
@@ -83,6 +90,16 @@ pub async fn issue_token(
     }
     let token = Token::issue(claims, &context.secrets.token_key).as_str().to_owned();
     Ok(Json(IssuedToken { token, token_id, expires_at_unix_s, ticket_cell }))
+}
+
+pub async fn get_renewal(State(context): ContextState) -> Json<TokenRenewal> {
+    crate::attendance::wait_for_attendance(&context).await;
+    Json(context.venue.read_state().get_token_renewal())
+}
+
+pub async fn resume_renewal(State(context): ContextState, committer: Committer) -> JsonResult<TokenRenewal> {
+    committer.commit_command(Command::ResumeTokenRenewal).await?;
+    Ok(get_renewal(State(context)).await)
 }
 
 pub async fn list_tokens(State(context): ContextState) -> JsonResult<Vec<StaffToken>> {

@@ -142,13 +142,17 @@ impl<A: Application> RaftNode<A> {
         })
     }
 
-    /// Returns whether the log has an entry that is not applied, or this replica leads without a majority's answers.
+    /// Returns whether the log has an entry that is not applied, this replica leads without a majority's answers, or
+    /// it hears no leader.
     pub fn is_awaiting_quorum(&self) -> bool {
         self.raft.get().is_some_and(|raft| {
+            let contact_time = raft.server_metrics().borrow_watched().last_leader_contact;
+            let has_contact = contact_time.is_some_and(|time| time.into_inner().elapsed() < LEADER_LEASE);
             let receiver = raft.metrics();
             let metrics = receiver.borrow_watched();
             let is_answered = metrics.last_quorum_acked.is_some_and(|time| time.into_inner().elapsed() < LEADER_LEASE);
             metrics.last_log_index > metrics.last_applied.map(|log_id| log_id.index)
+                || (!metrics.state.is_leader() && !has_contact)
                 || (metrics.state.is_leader() && !is_answered && self.network.peers.count_replicas() > 1)
         })
     }

@@ -95,12 +95,13 @@ impl Driver {
         Ok(())
     }
 
-    /// Replaces `expired_token` with the app's token, which can outlast its renewal while the rotation is in progress.
-    pub(super) fn discard_expired_renewal(&self, expired_token: &Token) {
+    /// Replaces `rejected_token` with the app's token. While a rotation is in progress, that can outlast its renewal,
+    /// or the renewal's key.
+    pub(super) fn discard_rejected_renewal(&self, rejected_token: &Token) {
         let choose_token = |cluster: &ClusterConfig, current: &Token| {
             let app_token = self.app_token.lock().clone();
             let is_trusted = app_token.verify(&cluster.trust.token_key, Timestamp(0)).is_ok();
-            if is_trusted && current == expired_token { app_token } else { current.clone() }
+            if is_trusted && current == rejected_token { app_token } else { current.clone() }
         };
         self.replace_credentials(|current| Ok(current.clone()), choose_token)
             .expect("the configuration has a connector, so it is valid");

@@ -212,8 +212,8 @@ impl Driver {
 
     /// `replica` has refused a connection with `token`. That is ignored if the phone has since got another token.
     pub(super) fn handle_rejection(&self, replica: ReplicaIndex, token: &Token, rejection: Rejection) {
-        if rejection == Rejection::Token(TokenError::Expired) {
-            self.discard_expired_renewal(token);
+        if matches!(rejection, Rejection::Token(TokenError::Expired | TokenError::InvalidSignature)) {
+            self.discard_rejected_renewal(token);
         }
         let mut state = self.delivery.lock();
         if *token != self.get_credentials().token {

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
-use xorcast_api::ApiError;
+use xorcast_api::{ApiError, TokenRenewal};
 use xorcast_net::{ClusterConfig, ClusterSetup, CoordinatorSecrets, SecretFile, find_untrusted_server};
 use xorcast_proto::ContentId;
 
@@ -36,10 +36,22 @@ enum Action {
         discard_new_keys: bool,
     },
     /// Stop trusting the previous generation, once every server has the new one.
-    Retire,
+    Retire {
+        /// Also retire the keys if phones then need new tokens, because a revocation has suspended their renewal.
+        #[arg(long)]
+        invalidate_old_tokens: bool,
+    },
+    /// Let rotations renew the phone tokens from before release 0.4.0, although a possible issuer has been revoked.
+    RenewOldTokens,
 }
 
 pub fn run(Arguments { api, wait, action }: Arguments) -> anyhow::Result<()> {
+    if matches!(action, Action::RenewOldTokens) {
+        let renewal = api.call_api(async |client| client.resume_token_renewal().await)?;
+        return api.print_result(&renewal, |TokenRenewal { phone_count, .. }| {
+            format!("A rotation renews the tokens from before release 0.4.0, which {phone_count} phones have.")
+        });
+    }
     let _lock = lock_directory(&api.config)?;
     block_on(async {
         let mut change = load_change(&api, &wait).await?;
@@ -53,7 +65,13 @@ pub fn run(Arguments { api, wait, action }: Arguments) -> anyhow::Result<()> {
         let (config, text) = match action {
             Action::Reissue => reissue_certificates(&change, &api.config)?,
             Action::Rotate { discard_new_keys } => rotate_keys(&change, &api.config, discard_new_keys).await?,
-            Action::Retire => retire_keys(&change, &api.config).await?,
+            Action::Retire { invalidate_old_tokens } => {
+                if change.committed.trust.is_rotating() && !invalidate_old_tokens {
+                    check_renewal(change.client.get_token_renewal().await?)?;
+                }
+                retire_keys(&change, &api.config).await?
+            }
+            Action::RenewOldTokens => unreachable!("it changes no key"),
         };
         change.print_result(&config, text)
     })?
@@ -134,6 +152,16 @@ async fn rotate_keys(
     let (config, text) = change.commit_config(ClusterConfig { trust, ..committed.clone() }).await?;
     pending_keys.install_if_trusted(&config.trust)?;
     Ok((config, format!("{text}\nWrote new keys and tokens. {INSTALL_STEP}\nThen run `xorcast keys retire`.")))
+}
+
+fn check_renewal(TokenRenewal { is_suspended, phone_count }: TokenRenewal) -> anyhow::Result<()> {
+    ensure!(
+        !is_suspended || phone_count == 0,
+        "{phone_count} phones have tokens from before release 0.4.0, which are not renewed because a token that can have \
+         issued them has been revoked. If no such token has leaked, run `xorcast keys renew-old-tokens`. Otherwise add \
+         --invalidate-old-tokens; those phones then need new tokens"
+    );
+    Ok(())
 }
 
 async fn retire_keys(change: &ConfigChange<'_>, config_path: &Path) -> anyhow::Result<(ClusterConfig, String)> {

@@ -52,7 +52,15 @@ fn format_placement(progress: &PlacementProgress) -> String {
         count => format!("\n{count} clips are on no phone."),
     };
     let notice = if progress.is_allocation_current { "" } else { " The allocation is being recomputed." };
-    format!("Placement: {complete_phone_count} of {enrolled_phone_count} phones complete, {pieces}.{notice}{unplaced}")
+    let revocation_notice = match progress.possibly_revoked_phone_count {
+        0 => String::new(),
+        count => {
+            format!(" Up to {count} of the phones that have not connected since the upgrade have a revoked token.")
+        }
+    };
+    format!(
+        "Placement: {complete_phone_count} of {enrolled_phone_count} phones complete, {pieces}.{notice}{revocation_notice}{unplaced}"
+    )
 }
 
 fn format_cells(readiness: &Readiness) -> String {

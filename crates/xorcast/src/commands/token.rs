@@ -55,7 +55,6 @@ enum Action {
     ///
     /// Phone tokens from before release 0.4.0, and other tokens from before 0.3.0 or that a restore has not
     /// recovered, have no recorded issuer. Revoke each by its own ID, or rotate and retire the keys.
-    /// A rotation renews the tokens of connected phones for up to 30 days, so revoke leaked ones by their IDs.
     Revoke {
         /// The ID that `token issue` printed.
         #[arg(required_unless_present = "file", conflicts_with = "file")]
@@ -93,6 +92,7 @@ pub fn run(Arguments { api, action }: Arguments) -> anyhow::Result<()> {
             api.print_result(&serde_json::json!({ "token": token }), |_| token.as_str().to_owned())
         }
         Action::Revoke { token_id, file, keep_phone_tokens } => {
+            let has_file = file.is_some();
             let token_id = match file {
                 Some(path) => {
                     Token::load(&path)?.read_unverified_claims().with_context(|| path.display().to_string())?.id
@@ -104,11 +104,12 @@ pub fn run(Arguments { api, action }: Arguments) -> anyhow::Result<()> {
                 token_id != own_id,
                 "token {token_id} authenticates this command; revoke it with another operator token"
             );
-            let Revocation { revoked_tokens, kept_tokens } = api.call_api(async |client| match keep_phone_tokens {
-                true => client.revoke_staff_tokens(token_id).await,
-                false => client.revoke_token(token_id).await,
-            })?;
-            let result = serde_json::json!({ "token_id": token_id, "revoked_tokens": revoked_tokens, "kept_tokens": kept_tokens });
+            let Revocation { is_known, revoked_tokens, kept_tokens } =
+                api.call_api(async |client| match keep_phone_tokens {
+                    true => client.revoke_staff_tokens(token_id).await,
+                    false => client.revoke_token(token_id).await,
+                })?;
+            let result = serde_json::json!({ "token_id": token_id, "is_known": is_known, "revoked_tokens": revoked_tokens, "kept_tokens": kept_tokens });
             let sections = [
                 ("Also revoked, because it issued them", revoked_tokens),
                 ("Still valid, because this command or a running origin uses them", kept_tokens),
@@ -116,7 +117,13 @@ pub fn run(Arguments { api, action }: Arguments) -> anyhow::Result<()> {
             let sections = sections.iter().filter(|(_, tokens)| !tokens.is_empty());
             let text: String =
                 sections.map(|(title, tokens)| format!("\n\n{title}:\n{}", format_tokens(tokens))).collect();
-            api.print_result(&result, |_| format!("Revoked token {token_id}.{text}"))
+            api.print_result(&result, |_| match is_known || has_file {
+                true => format!("Revoked token {token_id}.{text}"),
+                false => format!(
+                    "Recorded the revocation of {token_id}, but no known token has this ID. If it is mistyped, the \
+                     token is still valid: compare it with `xorcast token list`, or use `--file`."
+                ),
+            })
         }
     }
 }

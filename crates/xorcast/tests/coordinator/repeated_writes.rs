@@ -113,11 +113,10 @@ async fn revocation_covers_every_attempt_of_a_phone_token_request_and_no_other_r
 
 /// journal/bugs/repeated-token-request-extends-expiry.md
 #[tokio::test]
-#[should_panic(expected = "known bug: a repeated token request gets a later expiry")]
 async fn repeated_token_request_gets_the_first_expiry() {
     let tokens = issue_phone_tokens(&start_cluster(1).await.unwrap(), &[("a", 1); 2]).await.unwrap();
     let [first, second] = [0, 1].map(|index| tokens[index].read_unverified_claims().unwrap().expires_at);
-    assert_eq!(first, second, "known bug: a repeated token request gets a later expiry");
+    assert_eq!(first, second);
 }
 
 /// Runs `xorcast clip` with a file of `content`, and `concurrent_write` between its upload and its commit.

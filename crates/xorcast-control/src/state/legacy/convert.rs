@@ -2,6 +2,7 @@
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use xorcast_api::get_phone_group_id;
 
 use super::version4;
 use crate::state::VenueState;
@@ -16,7 +17,9 @@ fn transcode_value<T: DeserializeOwned>(value: impl Serialize) -> T {
 pub fn convert_state(mut state: version4::State) -> VenueState {
     // An allocation that the download limit has kept from its optimum is replaced like a top-up.
     state.allocation.update.is_top_up |= state.allocation.update.allocation.unallocated_millionths > 0;
-    VenueState {
+    let mut converted = VenueState {
+        command_level: Default::default(),
+        issued_tokens: Default::default(),
         phase: transcode_value(state.phase),
         first_live_content: transcode_value(state.first_live_content),
         is_peering_enabled: transcode_value(state.is_peering_enabled),
@@ -42,5 +45,13 @@ pub fn convert_state(mut state: version4::State) -> VenueState {
         attendance: transcode_value(state.attendance),
         first_reopening_at: transcode_value(state.first_reopening_at),
         min_admitted_deadline: transcode_value(state.min_admitted_deadline),
+    };
+    // Release 0.3.0 recorded no takedown, but only a takedown leaves a clip without a current version.
+    for clip in converted.catalog.clips.values_mut().filter(|clip| clip.current.is_none()) {
+        clip.taken_down_version = clip.version_count;
     }
+    let revoked_ids = &converted.revoked_token_ids;
+    let ids_with_groups = revoked_ids.iter().copied().filter(|&id| revoked_ids.contains(&get_phone_group_id(id)));
+    converted.suspend_renewal_for(&Vec::from_iter(ids_with_groups));
+    converted
 }

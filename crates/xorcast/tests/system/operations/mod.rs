@@ -21,6 +21,8 @@ mod restores;
 mod safe_changes;
 #[cfg(target_os = "linux")]
 mod stalled_disk;
+#[cfg(target_os = "linux")]
+mod tokens;
 mod trust_changes;
 mod under_load;
 

@@ -1,0 +1,113 @@
+//! The command level: which commands every replica can apply (journal/store-migration.md).
+//!
+//! After a release, a new command, or a new field that changes a command's effect, raises [`CommandLevel::SUPPORTED`] and
+//! gets that level in `get_own_level`. The cluster raises its level once every replica supports it, and until then no
+//! replica proposes such a command. A replica cannot decode a higher level than it supports, so it stops before them.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Command, CommandError};
+
+/// The default is the level of a cluster that has never raised it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "u32")]
+pub struct CommandLevel(u32);
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the cluster uses command level {0}, but this executable supports only level {supported}; run the later release",
+    supported = CommandLevel::SUPPORTED.0
+)]
+pub struct UnsupportedLevel(u32);
+
+impl TryFrom<u32> for CommandLevel {
+    type Error = UnsupportedLevel;
+
+    fn try_from(level: u32) -> Result<Self, UnsupportedLevel> {
+        if level <= Self::SUPPORTED.0 { Ok(Self(level)) } else { Err(UnsupportedLevel(level)) }
+    }
+}
+
+impl From<CommandLevel> for u32 {
+    fn from(level: CommandLevel) -> Self {
+        level.0
+    }
+}
+
+impl CommandLevel {
+    pub const SUPPORTED: Self = Self(1);
+
+    /// Returns the highest level that all replicas support. A replica's level is `None` if it has not answered.
+    pub fn find_common_level(replica_levels: impl Iterator<Item = Option<u32>>) -> Self {
+        Self(replica_levels.map(Option::unwrap_or_default).fold(Self::SUPPORTED.0, u32::min))
+    }
+
+    /// Fails if a cluster at this level must not have `command` in its log.
+    pub fn check_command(self, command: &Command) -> Result<(), CommandError> {
+        self.check_levels(command, get_own_level)
+    }
+
+    fn check_levels(self, command: &Command, get_level: fn(&Command) -> Self) -> Result<(), CommandError> {
+        match command {
+            _ if get_level(command) > self => Err(CommandError::OutdatedReplica),
+            Command::ApiWrite { command, .. }
+            | Command::WhileIdle { command, .. }
+            | Command::InMatch { command, .. } => self.check_levels(command, get_level),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Returns the level of `command`, apart from the commands that it contains. Every executable of format version 5 has
+/// all of today's commands.
+fn get_own_level(_command: &Command) -> CommandLevel {
+    CommandLevel::default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{VenueState, decode_stored, encode_stored};
+
+    const NEXT_LEVEL: CommandLevel = CommandLevel(CommandLevel::SUPPORTED.0 + 1);
+
+    #[test]
+    fn common_level_is_the_lowest_and_needs_every_replica() {
+        let find_level = |levels: [_; 3]| CommandLevel::find_common_level(levels.into_iter());
+        assert_eq!(find_level([Some(NEXT_LEVEL.0); 3]), CommandLevel::SUPPORTED);
+        assert_eq!(find_level([Some(1), Some(0), Some(1)]), CommandLevel(0));
+        assert_eq!(find_level([Some(1), None, Some(1)]), CommandLevel(0));
+    }
+
+    #[test]
+    fn command_above_the_level_is_rejected_also_within_another() {
+        let get_level = |command: &_| CommandLevel(matches!(command, Command::SetPeering(_)).into());
+        let nested = Command::InMatch { match_number: 0, command: Box::new(Command::SetPeering(true)) };
+        for command in [Command::SetPeering(true), nested] {
+            assert_eq!(CommandLevel(0).check_levels(&command, get_level), Err(CommandError::OutdatedReplica));
+            assert_eq!(CommandLevel(1).check_levels(&command, get_level), Ok(()));
+        }
+    }
+
+    #[test]
+    fn level_never_decreases() {
+        let mut state = VenueState::default();
+        for level in [CommandLevel::SUPPORTED, CommandLevel(0)] {
+            state.apply(&Command::RaiseCommandLevel(level));
+            assert_eq!(state.get_command_level(), CommandLevel::SUPPORTED);
+        }
+    }
+
+    #[test]
+    fn log_and_snapshot_of_a_higher_level_cannot_be_decoded() {
+        let (command, mut state) = (Command::RaiseCommandLevel(NEXT_LEVEL), VenueState::default());
+        state.apply(&command);
+        let errors = [
+            decode_stored::<Command>(&encode_stored(&command)).unwrap_err(),
+            decode_stored::<VenueState>(&encode_stored(&state)).unwrap_err(),
+        ];
+        for error in errors {
+            assert!(error.to_string().contains(&UnsupportedLevel(NEXT_LEVEL.0).to_string()), "{error}");
+        }
+    }
+}
