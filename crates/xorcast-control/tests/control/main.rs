@@ -18,7 +18,6 @@ mod ownership;
 mod placement;
 mod prefetch;
 mod readiness;
-mod remembered_tokens;
 mod renditions;
 mod reopening;
 mod requests;

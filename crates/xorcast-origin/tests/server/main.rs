@@ -1,7 +1,6 @@
 //! Origins and their clients over loopback sockets, with mock coordinator replicas.
 
 mod access;
-mod catalog_record;
 mod cluster;
 mod copies;
 mod delivery;

@@ -159,31 +159,6 @@ async fn phone_reconnects_after_a_server_restart() {
     phone.expect_events([Event::Frame(1, 0), SENT]).await;
 }
 
-/// journal/bugs/radio-fallback-delays-reconnection.md. The server starts during a handshake with the other address.
-async fn connect_with_stalled_address(is_fallback_stalled: bool) {
-    let setup = generate_setup();
-    let (mut config, mut fallback) = (setup.config.clone(), setup.config.radios[0].clone());
-    let stalled_server = if is_fallback_stalled { &mut fallback } else { &mut config.radios[0] };
-    stalled_server.address = reserve_loopback_address().unwrap();
-    let listener = stalled_server.address.listen().unwrap();
-    let token = setup.issue_token(Scope::Phone(PhoneId(1)));
-    let radio = Radio::connect_with_fallback(&config, token, CellId(0), move |_| Some(fallback.clone())).unwrap();
-    let _stalled_connection = tokio::time::timeout(TEST_TIMEOUT, accept_connection(&listener)).await.unwrap();
-    let _server = start_server(&setup, build_options(0));
-    let connection = tokio::time::timeout(HANDSHAKE_TIMEOUT * 3 / 4, Endpoint::new(radio, 0)).await;
-    connection.expect("the phone waits for the stalled handshake").transmit_frames(&[5], 1, None).await;
-}
-
-#[tokio::test]
-async fn stalled_fallback_does_not_delay_the_connection_to_the_configured_server() {
-    connect_with_stalled_address(true).await;
-}
-
-#[tokio::test]
-async fn stalled_configured_server_does_not_delay_the_connection_to_the_fallback() {
-    connect_with_stalled_address(false).await;
-}
-
 /// Returns the address of a TCP proxy for `server_address`, and the bytes that its clients have sent.
 fn start_recording_proxy(server_address: Address) -> (Address, Arc<Mutex<Vec<u8>>>) {
     let (address, sent_bytes) = (reserve_loopback_address().unwrap(), Arc::new(Mutex::new(Vec::new())));

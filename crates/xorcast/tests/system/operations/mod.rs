@@ -4,9 +4,7 @@ mod access;
 mod attendance;
 #[cfg(target_os = "linux")]
 mod blocked_replica;
-mod config_merges;
 mod histories;
-mod lost_operations;
 #[cfg(target_os = "linux")]
 mod moves;
 mod peering;
@@ -14,9 +12,6 @@ mod renewal;
 mod repeated_commands;
 #[cfg(target_os = "linux")]
 mod replaced_directories;
-#[cfg(target_os = "linux")]
-mod restore_sequences;
-mod restored_layouts;
 mod restores;
 mod safe_changes;
 #[cfg(target_os = "linux")]

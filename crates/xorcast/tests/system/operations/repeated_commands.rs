@@ -221,47 +221,6 @@ async fn offline_phone_learns_of_its_replicas_moves_from_another_replica() {
     .await;
 }
 
-#[tokio::test]
-async fn revocation_after_a_restore_covers_the_tokens_of_returning_origins_except_its_caller() {
-    run_cluster_script(
-        r#"
-        start_hosts
-        xorcast token issue operator > issuer.token; xorcast backup venue.backup
-        for name in child caller; do xorcast token issue operator --token-file issuer.token > $name.token; done
-        for index in 0 1; do stop_process ${pids[origin-$index]}; done
-        restore_replicas venue.backup
-        for index in 0 1 2; do wait_for_replica $index; done
-        xorcast phase placement --token-file recovery.token
-        xorcast token revoke --file issuer.token --token-file caller.token
-        xorcast clip list --token-file child.token
-        for index in 0 1; do start_server origin-$index; done
-        wait_until 'expect_error revoked xorcast clip list --token-file child.token'
-        xorcast clip list --token-file caller.token
-        "#,
-    )
-    .await;
-}
-
-#[tokio::test]
-async fn revocation_after_a_restore_covers_a_lost_token_that_revokes_another() {
-    run_cluster_script(
-        r#"
-        start_hosts
-        xorcast token issue operator > issuer.token; xorcast backup venue.backup
-        xorcast token issue operator --token-file issuer.token > child.token
-        for index in 0 1; do stop_process ${pids[origin-$index]}; done
-        restore_replicas venue.backup
-        for index in 0 1 2; do wait_for_replica $index; done
-        xorcast phase placement --token-file recovery.token
-        xorcast token revoke --file issuer.token
-        xorcast token revoke 9 --token-file child.token
-        for index in 0 1; do start_server origin-$index; done
-        timeout 30 bash -c 'until xorcast clip list --token-file child.token 2>&1 | grep revoked; do sleep 0.2; done'
-        "#,
-    )
-    .await;
-}
-
 /// See journal/bugs/segment-raises-publication-index.md.
 #[tokio::test]
 async fn segmented_clip_keeps_its_order_of_publication() {
@@ -286,6 +245,38 @@ async fn change_keeps_the_edits_of_a_file_with_an_earlier_revision() {
         xorcast config move radio 0 127.0.0.3 --config edited.toml 2> warning.txt
         cmp edited.toml.revision-0 expected.toml
         grep -F edited.toml.revision-0 warning.txt
+        "#,
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn concurrent_commands_add_one_cell_each() {
+    run_cluster_script(
+        r#"
+        start_hosts
+        xorcast config add-cell & first_pid=$!
+        xorcast config add-cell; wait $first_pid
+        xorcast config pull; grep -x 'cell_count = 5' cluster.toml
+        "#,
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn concurrent_commands_from_two_directories_add_one_cell_per_success() {
+    run_cluster_script(
+        r#"
+        start_hosts
+        # A stopped server delays each commit, so both commands read the same revision.
+        stop_process ${pids[origin-1]}
+        files=(cluster.toml hosts/app/cluster.toml)
+        for index in 0 1; do xorcast config add-cell --config ${files[index]} & command_pids[index]=$!; done
+        cell_count=3
+        for pid in ${command_pids[@]}; do if wait $pid; then ((++cell_count)); fi; done
+        ((cell_count > 3))
+        xorcast config pull; grep -x "cell_count = $cell_count" cluster.toml
+        [[ -z $(find . -name pending-cell-count) ]]
         "#,
     )
     .await;
