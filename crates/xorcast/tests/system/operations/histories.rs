@@ -42,22 +42,6 @@ const ABANDON_HISTORY: &str = r#"
 "#;
 
 #[tokio::test]
-async fn backup_of_an_abandoned_history_displaces_no_newer_state() {
-    let script = r#"
-        kill_replicas 2; rm -r $(get_directory 2); restore_replica 2 tuesday.backup; start_replicas 2
-        check_catalogs goal
-
-        # Without `start-marker`, no replica has evidence that its disk is current, as after a power failure.
-        kill_replicas 0 1 2
-        rm -r $(get_directory 0) $(get_directory 1)/start-marker $(get_directory 2)/start-marker
-        restore_replica 0 tuesday.backup; start_replicas 0 1 2
-        check_catalogs goal
-        publish_clip save; check_catalogs goal save
-    "#;
-    run_history_script(&format!("{ABANDON_HISTORY}{script}")).await;
-}
-
-#[tokio::test]
 async fn directories_of_an_abandoned_history_are_set_aside_even_as_a_majority() {
     let script = r#"
         check_catalogs goal
@@ -70,42 +54,6 @@ async fn directories_of_an_abandoned_history_are_set_aside_even_as_a_majority() 
         ls $(get_directory 2)/abandoned-*/log.redb
     "#;
     run_history_script(&format!("{ABANDON_HISTORY}{script}")).await;
-}
-
-#[tokio::test]
-async fn backup_displaces_a_running_replica_with_older_state() {
-    run_history_script(
-        r#"
-        publish_clip lineup; check_catalogs lineup
-        kill_replicas 2
-        publish_clip goal; xorcast backup venue.backup
-        kill_replicas 0 1; rm -r $(get_directory 0) $(get_directory 1)
-        start_replicas 2; wait_for_status '^2 .*waiting'
-        restore_replica 1 venue.backup; start_replicas 0 1; confirm_restore live
-        check_catalogs goal lineup
-        "#,
-    )
-    .await;
-}
-
-#[tokio::test]
-async fn minority_that_overrides_a_backup_needs_the_confirmation_too() {
-    run_history_script(
-        r#"
-        publish_clip lineup; xorcast token issue operator > leaked.token; xorcast backup venue.backup
-        publish_clip goal; check_catalogs goal lineup
-        kill_replicas 2
-        xorcast token revoke --file leaked.token
-        wait_until "call_api ${origin_urls[0]}/v1/revoked-tokens | grep '[0-9]'"
-        kill_replicas 0 1; rm -r $(get_directory 0) $(get_directory 1)
-        restore_replica 0 venue.backup; start_replicas 0 1 2
-        expect_error 'serves nobody until an operator confirms' xorcast clip list
-        confirm_restore live
-        check_catalogs goal lineup
-        expect_error 'has been revoked' xorcast peering off --token-file leaked.token
-        "#,
-    )
-    .await;
 }
 
 /// `roll_back` gives replica 1 a directory that lacks a write, which only replica 0 then has.

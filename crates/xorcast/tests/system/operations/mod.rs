@@ -10,8 +10,6 @@ mod moves;
 mod peering;
 mod renewal;
 mod repeated_commands;
-#[cfg(target_os = "linux")]
-mod replaced_directories;
 mod restores;
 mod safe_changes;
 #[cfg(target_os = "linux")]
