@@ -60,13 +60,15 @@ async fn restored_cluster_revives_no_access_and_reuses_no_revision() {
         xorcast phase live
         xorcast backup venue.backup
 
-        # The origins are down during the second revocation and during the restore, so only they have revision 1.
+        # The origins are down during the second revocation and during the restore, so only they know of the first.
         xorcast token revoke --file remembered.token
         xorcast config set bus_mbit_s=2400
         for index in 0 1; do stop_process ${pids[origin-$index]}; done
         xorcast token revoke --file forgotten.token
         xorcast clip take-down foul
-        restore_replicas venue.backup
+        cp cluster.toml hosts/coordinator-0
+        restore_replicas venue.backup --accept-data-loss
+        restored_revision=$(grep -Po '^revision = \K.*' hosts/coordinator-0/cluster.toml)
         wait_for_status 'Problem: The cluster has been restored'
         for url in ${replica_urls[@]}; do wait_until "call_api $url/v1/clips 2>&1 | grep 403"; done
         for name in remembered forgotten earlier secrets/operator; do
@@ -77,17 +79,18 @@ async fn restored_cluster_revives_no_access_and_reuses_no_revision() {
         # The confirmation is outstanding after a restart too.
         for server in coordinator-{0,1,2}; do stop_process ${pids[$server]}; done
         for server in coordinator-{0,1,2} origin-{0,1}; do start_server $server; done
-        wait_until '[[ $(xorcast status | grep -Ec "^(replica|origin) . +[0-9.]+ +1$") == 5 ]]'
+        wait_until '[[ $(xorcast status | grep -Ec "^(replica|origin) . +[0-9.]+ +$restored_revision$") == 5 ]]'
         expect_error 'serves nobody' xorcast clip list
         xorcast token revoke --file forgotten.token --token-file recovery.token
         xorcast clip take-down foul --token-file recovery.token
         xorcast phase live --token-file recovery.token
-        for name in remembered forgotten; do expect_error 'has been revoked' xorcast status --token-file $name.token; done
+        expect_error 'has been revoked' xorcast status --token-file forgotten.token
+        wait_until "xorcast status --token-file remembered.token 2>&1 | grep 'has been revoked'"
         watch_clip goal --retry 20
         if watch_clip foul; then false; fi
 
         revision=$(xorcast config set origin_mbit_s=20000 | grep -Po 'revision \K[0-9]+')
-        (( revision > 2 ))
+        (( revision > restored_revision && restored_revision > 1 ))
         grep -x 'bus_mbit_s = 2400.0' cluster.toml
         wait_until "[[ \$(xorcast status | grep -Ec '^(replica|origin) . +[0-9.]+ +$revision$') == 5 ]]"
         watch_clip goal --retry 20

@@ -6,7 +6,10 @@ const FUNCTIONS: &str = r#"
     get_directory() { echo hosts/coordinator-$1/coordinator-$1; }
     kill_replicas() { for index; do kill -KILL ${pids[coordinator-$index]}; wait ${pids[coordinator-$index]} || true; done; }
     start_replicas() { for index; do start_server coordinator-$index; done; }
-    restore_replica() { xorcast restore $2 --config hosts/coordinator-$1/cluster.toml --data-directory $(get_directory $1); }
+    restore_replica() {
+        xorcast restore --config hosts/coordinator-$1/cluster.toml --data-directory $(get_directory $1) "${@:2}" || return
+        for index in 0 1 2; do (( index == $1 )) || cp hosts/coordinator-$1/cluster.toml hosts/coordinator-$index; done
+    }
     confirm_restore() { xorcast token recover > recovery.token; xorcast phase $1 --token-file recovery.token; }
     # A read with a majority, after which the replica has applied every acknowledged write.
     read_catalog() {
@@ -34,10 +37,9 @@ const ABANDON_HISTORY: &str = r#"
     for index in 0 1 2; do stop_process ${pids[coordinator-$index]}; start_replicas $index; wait_for_replica $index; done
     publish_clip abandoned
     for count in {1..50}; do read_catalog 0; done
-    xorcast backup tuesday.backup
     kill_replicas 0 1 2
     for index in 0 1 2; do mv $(get_directory $index) abandoned-$index; done
-    restore_replica 1 monday.backup; start_replicas 0 1 2; confirm_restore live
+    restore_replica 1 monday.backup --accept-data-loss; start_replicas 0 1 2; confirm_restore live
     publish_clip goal; xorcast clip take-down lineup
 "#;
 
@@ -133,13 +135,13 @@ async fn replacement_of_the_replica_with_the_longest_log_ends_the_wait_for_that_
 async fn interrupted_restore_starts_no_empty_cluster_and_can_be_repeated() {
     run_history_script(
         r#"
-        publish_clip lineup; xorcast backup venue.backup
+        publish_clip lineup
         kill_replicas 0 1 2; rm -r hosts/coordinator-?/coordinator-?
         # The limit on the file size ends the command with SIGXFSZ in its first write.
-        (ulimit -c 0 -f 0; restore_replica 0 venue.backup) 2>&1 | cat
+        (ulimit -c 0 -f 0; restore_replica 0) 2>&1 | cat
         expect_error '`xorcast restore` was interrupted' \
             timeout 20 xorcast coordinator --index 0 --config hosts/coordinator-0/cluster.toml
-        restore_replica 0 venue.backup; start_replicas 0 1 2; confirm_restore live
+        restore_replica 0; start_replicas 0 1 2; confirm_restore live
         check_catalogs lineup
         "#,
     )
@@ -156,7 +158,7 @@ async fn backup_needs_no_write_to_the_replicas_disks() {
         xorcast backup venue.backup
         check_catalogs lineup
         kill_replicas 0 1 2; rm -r hosts/coordinator-?/coordinator-?
-        restore_replica 2 venue.backup; start_replicas 0 1 2; confirm_restore live
+        restore_replica 2 venue.backup --accept-data-loss; start_replicas 0 1 2; confirm_restore live
         check_catalogs lineup
         "#,
     )

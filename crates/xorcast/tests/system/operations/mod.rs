@@ -65,7 +65,7 @@ const FUNCTIONS: &str = r#"
     restore_replicas() {
         kill -KILL ${pids[coordinator-0]} ${pids[coordinator-1]} ${pids[coordinator-2]}
         for index in 0 1 2; do wait ${pids[coordinator-$index]} || true; rm -r hosts/coordinator-$index/coordinator-$index; done
-        xorcast restore $1 --config hosts/coordinator-0/cluster.toml --data-directory hosts/coordinator-0/coordinator-0
+        xorcast restore "$@" --config hosts/coordinator-0/cluster.toml --data-directory hosts/coordinator-0/coordinator-0
         for index in 0 1 2; do start_server coordinator-$index; done
         xorcast token recover > recovery.token
     }

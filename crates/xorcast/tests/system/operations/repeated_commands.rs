@@ -168,7 +168,7 @@ async fn backup_can_be_restored_into_the_directory_of_a_refused_empty_start() {
         for index in 0 1 2; do stop_process ${replica_pids[index]}; done
         for index in 1 2; do start_replica $index --data-directory empty-$index; done
         expect_error 'xorcast restore' timeout 30 xorcast coordinator --index 0 --data-directory empty-0
-        xorcast restore venue.backup --data-directory empty-0
+        xorcast restore venue.backup --data-directory empty-0 --accept-data-loss
         start_replica 0 --data-directory empty-0; wait_for_replica 0
         xorcast token recover > recovery.token
         xorcast clip list --token-file recovery.token | grep goal

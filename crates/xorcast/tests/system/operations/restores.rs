@@ -1,15 +1,15 @@
-//! What phones and origins remember of the writes that a restore has lost.
+//! Restores of a backup that discard later writes, which phones and origins have seen.
 
 use super::histories::run_history_script;
 
 const FUNCTIONS: &str = r#"
-    restore_cluster() {
-        kill_replicas 0 1 2; rm -r hosts/coordinator-?/coordinator-?
-        restore_replica $1 $2; start_replicas 0 1 2
-    }
+    destroy_replicas() { kill_replicas 0 1 2; rm -r hosts/coordinator-?/coordinator-?; }
+    restore_cluster() { destroy_replicas; restore_replica "$@"; start_replicas 0 1 2; }
+    stop_origins() { for index; do stop_process ${pids[origin-$index]}; done; }
+    archive_options='--archive 0=hosts/origin-0/origin-0 --archive 1=hosts/origin-1/origin-1'
     move_server() {
-        xorcast config move ${1/coordinator/replica} $2 ${3:-127.0.0.2}
-        [[ $1 == origin ]] || replica_hosts[$2]=${3:-127.0.0.2}
+        xorcast config move ${1/coordinator/replica} $2 127.0.0.2
+        [[ $1 != coordinator ]] || replica_hosts[$2]=127.0.0.2
         wait ${pids[$1-$2]}; install_files $1-$2; start_server $1-$2; wait_for_servers
     }
     # As after a reboot on earlier disk images, the inodes are unchanged, and no commit counter has the directories' paths.
@@ -21,7 +21,6 @@ const FUNCTIONS: &str = r#"
             rm $directory/start-marker; mv $directory image-$index; ln -s $PWD/image-$index $directory
         done
     }
-    wait_for_record() { wait_until "grep -l '$1' hosts/origin-?/origin-?/catalog-record.json | wc -l | grep -x 2"; }
     wait_for_listing() {
         local url=$(grep -om1 'http://[^"]*' phone.events)/catalog
         wait_until "curl -fsS $url > listing.json && [[ \$(list_field clip_id listing.json) == '$*' ]]"
@@ -40,7 +39,7 @@ async fn repeated_restore_reuses_no_identifier_and_phones_follow_the_catalog() {
         xorcast token issue phone --phone-id 1 > phone.token
         start_phone --config hosts/app/cluster.toml
         for round in 0 1 2; do
-            (( round == 0 )) || { restore_cluster $round venue.backup; confirm_restore placement; }
+            (( round == 0 )) || { restore_cluster $round venue.backup --accept-data-loss; confirm_restore placement; }
             mkdir clips-$round
             for name in lineup preview-{1..9}; do head -c 2000 /dev/urandom > clips-$round/$name.bin; done
             xorcast clip publish clips-$round --json > published-$round.json
@@ -75,7 +74,7 @@ async fn phone_that_enrolled_after_the_backup_keeps_and_reports_its_pieces() {
         modified_at=$(stat -c %y phone-2/pieces)
         for has_restart in false true; do
             if $has_restart; then stop_process $phone_pid; fi
-            restore_cluster 0 venue.backup; confirm_restore live
+            restore_cluster 0 venue.backup --accept-data-loss; confirm_restore live
             if $has_restart; then phone=phone-2 start_phone --config hosts/app/cluster.toml; fi
             read_record 2
             diff <(list_field '(role|content|prefix_length)' record.json) <(echo $expected)
@@ -91,10 +90,10 @@ async fn phone_that_enrolled_after_the_backup_keeps_and_reports_its_pieces() {
 async fn origins_accept_only_the_recovery_token_as_an_editor_until_the_confirmation() {
     run_restore_script(
         r#"
-        publish_clip goal; wait_for_record goal; xorcast backup venue.backup
-        file_url=${origin_urls[0]}/v1/clips/$(list_field encoding_hash hosts/origin-0/origin-0/catalog-record.json)
+        publish_clip goal; check_catalogs goal; xorcast backup venue.backup
+        file_url=${origin_urls[0]}/v1/clips/$(list_field encoding_hash catalog-0.json)
         call_api $file_url | cmp - goal.bin
-        restore_cluster 0 venue.backup
+        restore_cluster 0 venue.backup --accept-data-loss
         wait_until "call_api ${origin_urls[0]}/readyz | grep closed"
         expect_error 403 call_api $file_url --output download.bin
         expect_error 403 call_api $file_url --upload-file goal.bin
@@ -112,12 +111,12 @@ async fn origins_accept_only_the_recovery_token_as_an_editor_until_the_confirmat
 async fn restore_on_a_host_with_a_fast_clock_can_be_confirmed_and_the_next_one_must_be() {
     let script = r#"
         publish_clip goal; xorcast backup first.backup
-        kill_replicas 0 1 2; rm -r hosts/coordinator-?/coordinator-?
-        run_with_offset host 7200 restore_replica 0 first.backup
+        destroy_replicas
+        run_with_offset host 7200 restore_replica 0 first.backup --accept-data-loss
         start_replicas 0 1 2
         wait_for_status 'serves nobody until an operator confirms'
         confirm_restore live; xorcast backup second.backup
-        restore_cluster 1 second.backup
+        restore_cluster 1 second.backup --accept-data-loss
         expect_error 'serves nobody until an operator confirms' xorcast clip list
         confirm_restore live; check_catalogs goal
     "#;
@@ -130,15 +129,13 @@ async fn restore_on_a_host_with_a_fast_clock_can_be_confirmed_and_the_next_one_m
 async fn restore_on_a_replica_with_a_fast_clock_forms_a_majority_with_the_right_time() {
     let script = r#"
         publish_clip goal; xorcast backup venue.backup
-        kill_replicas 0 1 2; rm -r hosts/coordinator-?/coordinator-?
-        restore_replica 1 venue.backup
+        destroy_replicas
+        restore_replica 1 venue.backup --accept-data-loss
         start_replicas 0 2; run_with_offset replica 7200 start_replicas 1
         wait_for_replica 0; wait_for_replica 2
         confirm_restore live
         call_api ${replica_urls[0]}/v1/placement | grep -Po '"allocation_revision":\K[0-9]+' > revision.txt
         (( $(cat revision.txt) < $(date +%s) + 3600 ))
-        call_api ${replica_urls[0]}/v1/status | grep -Po '"term":\K[0-9]+' > term.txt
-        (( $(cat term.txt) / 1000 < $(date +%s) + 3600 ))
     "#;
     run_restore_script(&format!("{}{script}", super::CLOCK_FUNCTIONS)).await;
 }

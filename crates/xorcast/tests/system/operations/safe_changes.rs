@@ -105,7 +105,8 @@ async fn keys_of_a_large_catalog_are_retired() {
         start_servers
         xorcast keys retire
         xorcast backup venue.backup
-        xorcast restore venue.backup --data-directory restored
+        stop_process ${replica_pids[0]}
+        xorcast restore venue.backup --data-directory restored --accept-data-loss
         kill $(jobs -pr); wait
     "#;
     let replica_url = config.coordinators[0].api_address.format_url("");

@@ -97,10 +97,9 @@ async fn key_rotation_makes_no_request_late() {
 async fn restore_drops_no_request() {
     run_load_script(
         r#"
-        xorcast backup match.backup
         xorcast config set origin_mbit_s=0.6
         wait_for_load
-        restore_replicas match.backup
+        restore_replicas
         xorcast phase live --token-file recovery.token
         wait_for_load
         wait_until '[[ $(xorcast status | grep -Ec "^(replica|origin) . +[0-9.]+ +1$") == 5 ]]'

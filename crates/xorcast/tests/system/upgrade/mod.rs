@@ -247,7 +247,7 @@ async fn backup_restores() {
     for directory in RELEASES.map(extract_archive) {
         run_script(
             directory.path(),
-            "rm -r coordinator-?; xorcast restore venue.backup --data-directory coordinator-1",
+            "rm -r coordinator-?; xorcast restore venue.backup --accept-data-loss --data-directory coordinator-1",
         );
         run_cluster_script(&directory, "xorcast phase live; watch_clip 2 interview");
         check_catalogs(&directory, "catalog", "clips-of-backup.json");
