@@ -254,30 +254,32 @@ async fn backup_restores() {
     }
 }
 
+/// Applies the changelog's one upgrade step that a tutorial needs: each restores a backup that lacks later writes.
 async fn check_release_tutorial(release: &str) {
     let page = fs::read_to_string(extract_archive(release).path().join("match-week.md")).unwrap();
     // Two clips of the tutorial are on no phone, which earlier releases reported as 100%.
     let page = page.replace("100% of pieces recorded.", "their assigned pieces recorded.\n2 clips are on no phone.");
+    let page = page.replace("\nxorcast restore ", "\nxorcast restore --accept-data-loss ");
     crate::match_week::check_tutorial(&page).await;
 }
 
 #[tokio::test]
-async fn tutorial_of_0_1_0_runs_unchanged() {
+async fn tutorial_of_0_1_0_runs() {
     check_release_tutorial("0.1.0").await;
 }
 
 #[tokio::test]
-async fn tutorial_of_0_2_0_runs_unchanged() {
+async fn tutorial_of_0_2_0_runs() {
     check_release_tutorial("0.2.0").await;
 }
 
 #[tokio::test]
-async fn tutorial_of_0_3_0_runs_unchanged() {
+async fn tutorial_of_0_3_0_runs() {
     check_release_tutorial("0.3.0").await;
 }
 
 #[tokio::test]
-async fn tutorial_of_0_4_0_runs_unchanged() {
+async fn tutorial_of_0_4_0_runs() {
     check_release_tutorial("0.4.0").await;
 }
 
