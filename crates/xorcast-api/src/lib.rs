@@ -1,5 +1,7 @@
 //! JSON types and a client for the coordinator's HTTP API. docs/http-api.md describes the endpoints.
 
+#[cfg(feature = "client")]
+mod archive;
 mod catalog;
 #[cfg(feature = "client")]
 mod client;
@@ -9,12 +11,13 @@ mod connectivity;
 mod dashboard_proxy;
 mod demand;
 mod expected_version;
-mod origin_memory;
 mod origins;
 mod readiness;
 mod tokens;
 mod types;
 
+#[cfg(feature = "client")]
+pub use archive::*;
 pub use catalog::*;
 #[cfg(feature = "client")]
 pub use client::{ApiClient, ApiError, DASHBOARD_PATH, DEFAULT_WAIT_TIMEOUT};
@@ -24,7 +27,6 @@ pub use connectivity::*;
 pub use dashboard_proxy::DashboardProxy;
 pub use demand::*;
 pub use expected_version::ExpectedVersion;
-pub use origin_memory::*;
 pub use origins::*;
 pub use readiness::*;
 pub use tokens::*;

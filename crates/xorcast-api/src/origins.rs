@@ -11,6 +11,8 @@ pub const ORIGIN_REPORT_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The path at which an origin lists the ID of every revoked token that it has ever learned of.
 pub const REVOKED_TOKENS_PATH: &str = "/v1/revoked-tokens";
+/// The path at which a replica takes the revocations that an origin knows and its state lacks.
+pub const ORIGIN_REVOCATIONS_PATH: &str = "/v1/origin-revocations";
 
 /// A file that every origin must hold.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

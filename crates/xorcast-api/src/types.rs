@@ -7,6 +7,8 @@ use xorcast_proto::{CellId, Holding, PhoneId, ReplicaIndex, Role, Timestamp};
 pub const MAX_BODY_BYTES: usize = 64 << 20;
 /// A write that repeats this header's value, the token and the body of an earlier one takes no second effect.
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
+/// On the response to a write: `true` if a majority and an archive, or all replicas, have it, and otherwise `false`.
+pub const CONFIRMED_HEADER: &str = "xorcast-confirmed";
 
 /// The phase of the match.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,6 +100,9 @@ pub struct Status {
     /// The median and the 99th percentile of the time that those fans had waited for playback.
     #[serde(default)]
     pub abandoned_waits_s: Option<[f64; 2]>,
+    /// Indexed by origin: the number of applied log entries that its archive lacks; `None` if that is unknown.
+    #[serde(default)]
+    pub archive_lags: Vec<Option<u64>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -18,7 +18,7 @@ use tokio::sync::Mutex;
 
 use crate::{ArchiveStatus, ArchiveStorage, ArchivedLog, Change, decode_record, encode_record};
 
-const DATABASE_FILE: &str = "log.redb";
+pub const DATABASE_FILE: &str = "log.redb";
 const ABANDONED_PREFIX: &str = "abandoned-";
 /// The snapshot has its own table, so that a write of the status does not copy it.
 const STATUS_TABLE: TableDefinition<(), &[u8]> = TableDefinition::new("status");

@@ -12,7 +12,7 @@ mod protocol;
 mod tests;
 
 pub use archive::{Archive, ArchiveStorage, Change};
-pub use database::{list_abandoned_logs, read_log_file};
+pub use database::{DATABASE_FILE, list_abandoned_logs, read_log_file};
 pub use generation::Generation;
 pub use protocol::{
     ArchiveRequest, ArchiveStatus, ArchivedLog, LogPosition, LogUpdate, PULL_HOLD_TIME, PullRequest, STALL_TIMEOUT,

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use xorcast_admission::{ArrivalReport, Booking, CellLoad};
-use xorcast_api::{CatalogRecord, ClipUpdate, Forecast, Phase, Publication, Revocation, StaffToken};
+use xorcast_api::{ClipUpdate, Forecast, Phase, Publication, Revocation, StaffToken};
 use xorcast_placement::Allocation;
 use xorcast_proto::{
     CellId, ClipError, ContentId, EnrolmentOptions, Holding, MAX_CLIP_COUNT, MAX_TOTAL_POSTER_BYTES, Manifest,
@@ -85,25 +85,22 @@ pub enum Command {
     ExpireRequests {
         deadline_before: Timestamp,
     },
-    /// Stops admission after a restore from a backup, and skips the identifiers that phones may have seen since.
+    /// Stops admission after a restore, and skips the identifiers that phones may have seen since.
     Restore {
         /// Identifies the restore. It is the time on the host of `xorcast restore`.
         restored_at: Timestamp,
         /// The proposer's time, which is later than every lost write.
         now: Timestamp,
     },
-    /// Skips the write revisions that the previous Raft history can have used, once for each `history_id`.
+    /// Skips the revisions that the previous Raft timeline can have used, once for each `history_id`.
     BeginHistory {
         history_id: u64,
+        /// The last timeline that can lack entries, or zero. If it is new, content IDs and version numbers are skipped too.
+        lossy_history_id: u64,
         now: Timestamp,
     },
-    /// Adds what an origin remembers to a restored state. A `catalog` of a lost write counts as a restore.
-    MergeOriginMemory {
-        now: Timestamp,
-        origin_index: u8,
-        revoked_token_ids: Vec<u64>,
-        catalog: CatalogRecord,
-    },
+    /// Adds token IDs and group IDs whose revocation the log has lost. They include their descendants.
+    AddRevocations(Vec<u64>),
     ConfirmRestore,
     /// Applies `command` only if no request is open.
     WhileIdle {
@@ -161,25 +158,8 @@ pub enum Command {
     RefuseRequests {
         deadline_before: Timestamp,
     },
-    /// Sets a configuration with the changes that an origin remembers, unless another has replaced `base_revision`.
-    MergeConfig {
-        base_revision: u64,
-        config: StoredConfig,
-    },
-    /// Records the staff tokens that an origin remembers, and revokes each unknown one whose issuer is revoked.
-    MergeTokens(Vec<xorcast_api::RecordedToken>),
-    /// Precedes a `RevokeToken` while an origin can remember lost tokens, so that `MergeTokens` keeps its caller.
-    RecordCaller {
-        token_id: u64,
-        caller_id: u64,
-    },
-    /// Only stored logs have it. Like `AdoptLayouts`, with amounts of 0.
-    AdoptLayoutsWithoutAmounts(Vec<xorcast_api::FrozenLayout>),
     /// Like `SetPhase`, but a return to `placement` ends no match if the phase has only been `closed` since.
     ChangePhase(Phase),
-    /// Gives stored contents the layouts that an origin remembers, unless a phone is enrolled.
-    /// A content that the allocation lacks also gets the remembered amount.
-    AdoptLayouts(Vec<xorcast_api::RecordedAllocation>),
     /// Applies `command` only if exactly `match_number` matches have ended.
     InMatch {
         match_number: u64,

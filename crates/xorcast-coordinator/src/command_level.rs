@@ -7,8 +7,8 @@ use std::sync::Arc;
 use xorcast_control::{Command, CommandLevel, Response};
 
 use crate::context::Context;
-use crate::raft::Proposer;
 use crate::venue::SharedVenue;
+use xorcast_raft::Proposer;
 
 /// A [`Proposer`] that rejects the commands above the committed level. That level never decreases, so the local state suffices.
 pub struct CheckedProposer {

@@ -1,6 +1,5 @@
 //! What the threads of a replica share, and the delivery of the state machines' outputs.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -10,13 +9,14 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use xorcast_control::{CellInput, CellStatistics, ControlConfig, Output, ReplicaInput};
 use xorcast_net::{
-    Address, Claims, ClusterConfig, ClusterSurvey, ConfigError, CoordinatorSecrets, NodeReport, Survey, TokenCache,
-    TokenError,
+    Claims, ClusterConfig, ClusterSurvey, ConfigError, CoordinatorSecrets, NodeReport, Survey, TokenCache, TokenError,
 };
 use xorcast_origin_core::LeaseVoter;
-use xorcast_proto::{CellId, ReplicaIndex, Timestamp, VenueParameters};
+use xorcast_proto::{CellId, CoordinatorMessage, PhoneId, ReplicaIndex, Timestamp, VenueParameters};
+use xorcast_raft::RaftNode;
 
 use crate::command_level::CheckedProposer;
+use crate::confirmation::acknowledge_placement;
 use crate::input_lag::InputLag;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
@@ -26,7 +26,6 @@ use crate::origin_tokens::OriginTokens;
 use crate::peer_link::PeerLink;
 use crate::peers::Peers;
 use crate::phone_table::PhoneTable;
-use crate::raft::RaftNode;
 use crate::venue::SharedVenue;
 
 /// What the `replica` thread publishes.
@@ -85,10 +84,6 @@ pub struct Context {
     pub config_adopted_at: Mutex<Timestamp>,
     pub replica_survey: watch::Sender<Survey>,
     pub origin_survey: Mutex<Survey>,
-    /// By origin index. The configured address is outdated if an origin has moved since a backup.
-    pub reported_origin_addresses: Mutex<BTreeMap<u8, Address>>,
-    /// The replica does not serve until an origin has shown whether the state lacks writes.
-    pub is_awaiting_origin: AtomicBool,
     pub origin_tokens: OriginTokens,
     pub clock_state: watch::Sender<ClockState>,
     pub secrets: CoordinatorSecrets,
@@ -178,11 +173,6 @@ impl Context {
         let config = self.get_latest_config();
         let report = NodeReport::new(self.config_revision.load(Ordering::Relaxed), &config, self.started_at);
         let report = NodeReport { needs_restart: self.needs_restart(&config), ..report };
-        let is_merged = |origin_index| {
-            let state = self.venue.read_state();
-            state.get_config().revision <= config.revision && state.get_unmerged_restore_time(origin_index).is_none()
-        };
-        let is_origin_merged = (0..config.origins.len() as u8).filter(|_| is_ready).map(is_merged).collect();
         let connected_replicas = self.replica_view.borrow().reachable_peers.iter().map(|peer| peer.0.into()).collect();
         let is_origin_alive = match is_ready {
             true => self.venue.read_state().get_origin_health().iter().map(|origin| origin.is_alive).collect(),
@@ -198,7 +188,6 @@ impl Context {
             is_admission_paused,
             connected_replicas,
             is_origin_alive,
-            is_origin_merged,
             applied_log_index: self.raft.get_status().applied_log_index,
             log_write_s: self.raft.get_write_duration().as_secs_f64(),
             ..report
@@ -210,12 +199,17 @@ impl Context {
         if is_revoked { Err(TokenError::Revoked) } else { Ok(()) }
     }
 
+    pub fn send_to_phone(&self, phone: PhoneId, message: &CoordinatorMessage) {
+        self.metrics.sent_traffic.record_message(message, self.phones.send_message(phone, message));
+    }
+
     /// Delivers `output` without waiting.
     pub fn deliver_output(self: &Arc<Self>, output: Output) {
         match output {
-            Output::Phone { phone, message } => {
-                self.metrics.sent_traffic.record_message(&message, self.phones.send_message(phone, &message));
+            Output::Phone { phone, message: CoordinatorMessage::PlacementRecorded { sequence, .. } } => {
+                acknowledge_placement(self.clone(), phone, sequence);
             }
+            Output::Phone { phone, message } => self.send_to_phone(phone, &message),
             Output::Cell { cell, input } => self.cells[cell.0 as usize].mailbox.send_internal(input),
             Output::Replica(input) => self.replica_mailbox.send_internal(input),
             Output::Heartbeat { replica, heartbeat } => {

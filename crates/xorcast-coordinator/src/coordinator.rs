@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinHandle, JoinSet};
+use xorcast_api::ArchiveTransport;
 use xorcast_control::{CellStatistics, ControlConfig};
 use xorcast_net::{
     Acceptor, Address, ClusterConfig, ConfigError, CoordinatorSecrets, HttpsListener, ReplicaAcceptor, ServerRole,
@@ -18,6 +19,7 @@ use xorcast_net::{
 };
 use xorcast_origin_core::LeaseVoter;
 use xorcast_proto::{CellId, ReplicaIndex};
+use xorcast_raft::{ClusterIdentity, Proposer, RaftNode, has_replica_state};
 
 use crate::api::serve_api;
 use crate::cell_driver::drive_cell;
@@ -26,11 +28,9 @@ use crate::context::{CellHandle, Context};
 use crate::leadership::find_successor;
 use crate::mailbox::Mailbox;
 use crate::order_log::OrderLog;
-use crate::origin_memory::fetch_origin_memories;
 use crate::peer_server::serve_peers;
 use crate::peers::Peers;
 use crate::phone_server::serve_phones;
-use crate::raft::{ClusterIdentity, Proposer, RaftNode, has_replica_state};
 use crate::replica_driver::drive_replica;
 use crate::supervision::{Stop, supervise_replica};
 use crate::threads::RuntimeThread;
@@ -136,7 +136,14 @@ impl Coordinator {
                 report_key: secrets.get_report_key().clone(),
             })),
             venue: Arc::clone(&venue),
-            raft: RaftNode::open(&data_directory, ClusterIdentity::new(&config), peers.clone(), file_config.revision)?,
+            raft: RaftNode::open(
+                &data_directory,
+                ClusterIdentity::new(&config),
+                file_config.revision,
+                replica,
+                Arc::new(peers.clone()),
+                Arc::new(ArchiveTransport::to_origins(latest_config.subscribe(), &secrets.token_key)?),
+            )?,
             proposer: CheckedProposer { proposer, venue },
             phones: Default::default(),
             verified_tokens: Default::default(),
@@ -155,8 +162,6 @@ impl Coordinator {
             monitor: Default::default(),
             replica_survey: watch::Sender::default(),
             origin_survey: Mutex::default(),
-            reported_origin_addresses: Mutex::default(),
-            is_awaiting_origin: Default::default(),
             origin_tokens: Default::default(),
             clock_state: watch::Sender::default(),
             started_at: get_timestamp(),
@@ -172,10 +177,7 @@ impl Coordinator {
         let (heartbeat_sender, heartbeats) = mpsc::channel(MAX_QUEUED_HEARTBEATS);
         let raft_context = context.clone();
         tasks.spawn_on(
-            async move {
-                let origin_memories = fetch_origin_memories(&raft_context);
-                raft_context.raft.run(raft_context.venue.clone(), proposals, origin_memories).await
-            },
+            async move { raft_context.raft.run(raft_context.venue.clone(), proposals).await },
             &raft_runtime.handle,
         );
         let peer_server =

@@ -9,10 +9,10 @@ use std::time::Duration;
 use xorcast_net::{get_timestamp, sleep_until};
 use xorcast_proto::ReplicaIndex;
 use xorcast_proto::timing::{REPLICA_HEARTBEAT_INTERVAL, REPLICA_TIMEOUT};
+use xorcast_raft::LEADER_LEASE;
 
 use crate::context::Context;
 use crate::peer_link::LinkActivity;
-use crate::raft::LEADER_LEASE;
 
 /// A leader with a longer round trip to a majority looks for a faster successor. Its lease lapses from half a lease.
 const SLOW_ROUND_TRIP_TIME: Duration = LEADER_LEASE.checked_div(3).unwrap();

@@ -15,6 +15,7 @@ use xorcast_proto::timing::REPLICA_HEARTBEAT_INTERVAL;
 use crate::context::Context;
 use crate::heartbeats::{HeartbeatReceiver, send_heartbeats};
 use crate::peers::{Channel, Greeting, MAX_PEER_MESSAGE_BYTES, receive_from_peer};
+use crate::raft_transport::serve_raft_connection;
 
 /// Moves Raft connections to `raft_runtime`, and serves heartbeat connections on the current one.
 pub async fn serve_peers(
@@ -76,7 +77,7 @@ impl PeerServer {
                     tokio::select! {
                         biased;
                         error = wait_until_moved => Err(error),
-                        result = context.raft.serve_connection(greeting.source, reader, writer) => result,
+                        result = serve_raft_connection(&context.raft, greeting.source, (reader, writer)) => result,
                     }
                 };
                 self.raft_runtime.spawn(serve_raft).await?

@@ -11,19 +11,10 @@ use crate::context::Context;
 /// Limits how long a token that was forged with the previous key outlasts the rotation.
 const MAX_RENEWED_LIFETIME: Duration = Duration::from_hours(30 * 24);
 
-/// Sends nothing at revision 0, which every phone has from its app, unless a restore can have lost a later one.
+/// Sends nothing at revision 0, which every phone has from its app.
 pub fn send_config(context: &Context, config: &ClusterConfig, claims: Claims, sender: &MessageSender) {
     let is_renewal_suspended = context.venue.read_state().is_renewal_suspended();
-    let (committed_revision, restore_unix_s) = {
-        let state = context.venue.read_state();
-        (state.get_config().revision, state.get_restore_time().0 / 1_000_000)
-    };
-    let is_current = context.has_majority() && !context.is_lagging() && config.revision >= committed_revision;
-    // While the guard is held, the push of a recovered revision cannot precede a message that declares it lost.
-    let latest = context.latest_config.borrow();
-    let lost_revision_end =
-        Some(restore_unix_s).filter(|&end| is_current && config.revision == latest.revision && config.revision < end);
-    if config.revision == 0 && lost_revision_end.is_none() {
+    if config.revision == 0 {
         return;
     }
     let is_suspended = claims.group_id.is_none() && is_renewal_suspended;
@@ -35,8 +26,7 @@ pub fn send_config(context: &Context, config: &ClusterConfig, claims: Claims, se
         let expires_at = claims.expires_at.min(get_timestamp() + MAX_RENEWED_LIFETIME);
         Token::issue(Claims { expires_at, ..claims }, token_key).as_str().to_owned()
     };
-    let update =
-        ConfigUpdate { config: config.format_offer(lost_revision_end), renewed_token: can_renew.then(renew_token) };
+    let update = ConfigUpdate { config: config.to_toml(), renewed_token: can_renew.then(renew_token) };
     sender.send(&CoordinatorMessage::ConfigChanged(Box::new(update)));
 }
 

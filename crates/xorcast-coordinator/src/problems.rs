@@ -4,30 +4,24 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use xorcast_api::{Problem, ServerVersion};
-use xorcast_control::{LostChange, VenueState};
 use xorcast_net::{
     ClusterConfig, ClusterSurvey, Dependency, NodeReport, SampleError, ServerRole, Survey, get_timestamp,
 };
+use xorcast_raft::Obstacle;
 
 use crate::commit_stall::COMMIT_STALL_TIMEOUT;
 use crate::context::{ClockState, Context};
-use crate::origin_memory::list_unmerged_origins;
 
 /// A rollout that nothing holds up takes less than this.
 const ROLLOUT_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub fn list_server_problems(context: &Context) -> Vec<Problem> {
     let own_index = context.peers.own_index;
-    let describe_wait = |replica| Problem {
-        summary: format!(
-            "Replica {own_index} has rebooted or has a new data directory, and cannot vote until replica {replica} answers"
-        ),
-        remedy: format!(
-            "Start replica {replica}. If its host or disk is lost, start it elsewhere under the same address with an empty \
-             data directory"
-        ),
+    let describe_obstacle = |obstacle: Obstacle| Problem {
+        summary: format!("Replica {own_index} cannot vote: {obstacle}"),
+        remedy: obstacle.describe_remedy(),
     };
-    let mut problems: Vec<_> = context.raft.list_awaited_replicas().into_iter().map(describe_wait).collect();
+    let mut problems: Vec<_> = context.raft.list_obstacles().into_iter().map(describe_obstacle).collect();
     problems.extend(context.raft.list_abandoned_paths().map(|path| Problem {
         summary: format!(
             "Replica {own_index} started on a data directory of another history, and has set that state aside"
@@ -38,9 +32,6 @@ pub fn list_server_problems(context: &Context) -> Vec<Problem> {
         ),
     }));
 
-    if context.is_awaiting_origin.load(Ordering::Relaxed) {
-        problems.push(describe_awaited_origin());
-    }
     if context.is_lagging() {
         problems.push(Problem {
             summary: format!("Replica {own_index} has fallen behind the log, and has given up its cells"),
@@ -57,14 +48,7 @@ pub fn list_server_problems(context: &Context) -> Vec<Problem> {
     let (survey, config) = (context.get_survey(), context.get_latest_config());
     if context.venue.read_state().get_unconfirmed_restore_time().is_some() {
         problems.push(describe_unconfirmed_restore());
-        problems.extend(list_unmerged_origins(context).into_iter().map(|origin_index| Problem {
-            summary: format!("The revocations and the catalog that origin {origin_index} remembers have not been read"),
-            remedy: format!("Start origin {origin_index} before you confirm the restore, unless its disk is lost"),
-        }));
     }
-    problems.extend(config.trust.is_retirement_partial().then(describe_lost_retirement));
-    problems.extend(list_unapplied_changes(&survey.origins, &config));
-    problems.extend(list_lost_changes(&context.venue.read_state()));
     problems.extend(list_config_problems(&survey, &config, get_timestamp() - *context.config_adopted_at.lock()));
     let unreached_origins = survey.list_running_servers().filter(|&(server, _)| survey.is_unreached_origin(server));
     problems.extend(unreached_origins.map(|(origin, _)| Problem {
@@ -86,6 +70,7 @@ pub fn list_server_problems(context: &Context) -> Vec<Problem> {
             remedy: format!("Free or replace the disk of origin {index}; it then copies the clips that it has missed"),
         })
     }));
+    problems.extend(origins.list_samples().flat_map(|(index, sample)| list_archive_problems(index, &sample.report)));
     match *context.clock_state.borrow() {
         ClockState::Unknown => {}
         ClockState::Wrong { offset_s } => problems.push(describe_clock(&format!("replica {own_index}"), offset_s)),
@@ -96,73 +81,30 @@ pub fn list_server_problems(context: &Context) -> Vec<Problem> {
     problems
 }
 
-pub fn describe_awaited_origin() -> Problem {
-    Problem {
-        summary: "Most replicas have new, copied or rolled-back data directories, and serve nobody until an origin \
-                  has shown whether they lack writes"
-            .to_owned(),
-        remedy: "Start an origin. If every origin's disk is lost, start one with an empty data directory. If their hosts \
-                 are lost, run `xorcast config move` with the token of `xorcast token recover`, which counts as a restore"
-            .to_owned(),
-    }
-}
-
 pub fn describe_unconfirmed_restore() -> Problem {
     Problem {
-        summary: "The cluster has been restored from a backup, and serves nobody until an operator confirms".to_owned(),
+        summary: "The cluster has been restored, and serves nobody until an operator confirms".to_owned(),
         remedy:
-            "Run `xorcast token recover > recovery.token`. With `--token-file recovery.token`, repeat the takedowns, \
-                 replacements and revocations made since the backup, and the changes of posters, titles, the forecast, \
-                 seats and `peering`. Then confirm with `xorcast phase PHASE`"
+            "Run `xorcast token recover > recovery.token`. With `--token-file recovery.token`, repeat the writes that \
+                 `xorcast restore` has listed as lost, and then confirm with `xorcast phase PHASE`"
                 .to_owned(),
     }
 }
 
-pub fn describe_lost_retirement() -> Problem {
-    Problem {
-        summary: "An origin remembers a `xorcast keys retire` that the restore has undone".to_owned(),
-        remedy: "Restore a later backup, or run `xorcast config pull` and repeat `xorcast keys retire`".to_owned(),
-    }
-}
-
-fn list_unapplied_changes(origins: &Survey, config: &ClusterConfig) -> Vec<Problem> {
-    let reports = origins.list_samples().filter(|(_, sample)| sample.config.revision == config.revision);
-    reports
-        .filter(|(_, sample)| !sample.report.unapplied_changes.is_empty())
-        .map(|(index, sample)| Problem {
-            summary: format!(
-                "Origin {index} remembers changes of the configuration that the restore has undone: {}",
-                sample.report.unapplied_changes.join(", ")
-            ),
-            remedy:
-                "Keep the origins running: the cluster applies these changes after the match. Any `xorcast config` \
-                     command that writes before then discards them"
-                    .to_owned(),
-        })
-        .collect()
-}
-
-/// Names every clip, because the operator must repeat each change.
-fn list_lost_changes(state: &VenueState) -> Vec<Problem> {
-    let kinds = [
-        (LostChange::Takedown, "takedowns", "Take them down again; setting the phase accepts them as published"),
-        (
-            LostChange::Replacement,
-            "replacements",
-            "Publish their later files again; setting the phase accepts the backup's",
+fn list_archive_problems(index: usize, report: &NodeReport) -> impl Iterator<Item = Problem> {
+    let fault = report.archive_fault.as_ref().map(|fault| Problem {
+        summary: format!("Origin {index} cannot archive the log: {fault}"),
+        remedy: format!(
+            "Free or replace the disk of origin {index}; if the archive is damaged, move its directory away"
         ),
-        (
-            LostChange::Publication,
-            "publications",
-            "Publish them again, or take them down; origins keep their files until then",
+    });
+    fault.into_iter().chain(report.abandoned_logs.iter().map(move |path| Problem {
+        summary: format!("Origin {index} has log entries that a restore has discarded, and deletes no clip while it keeps them"),
+        remedy: format!(
+            "List them with `xorcast restore --dry-run --archive {index}={path} FILE`, where FILE is the restored backup or \
+             a new one. Repeat the writes that you need, and delete {path} on origin {index}"
         ),
-    ];
-    let describe_changes = |(kind, name, remedy): (_, _, &str)| {
-        let clip_ids = Vec::from_iter(state.list_lost_changes(kind).map(|clip_id| format!("{clip_id:?}")));
-        let summary = format!("The restore has undone the {name} of {}", clip_ids.join(", "));
-        (!clip_ids.is_empty()).then(|| Problem { summary, remedy: remedy.to_owned() })
-    };
-    kinds.into_iter().filter_map(describe_changes).collect()
+    }))
 }
 
 /// Names the servers that run another configuration than `config`, unless a rollout is about to change that.
@@ -194,8 +136,7 @@ fn list_config_problems(survey: &ClusterSurvey, config: &ClusterConfig, config_a
         .chain(survey.origins.list_disagreements(config, ServerRole::Origin));
     problems.extend(differences.map(|difference| Problem {
         summary: format!("An origin has another configuration: {difference}"),
-        remedy:
-            "Commit the right settings with `xorcast config set`, or repeat a lost `xorcast keys retire`".to_owned(),
+        remedy: "Commit the right settings with `xorcast config set`".to_owned(),
     }));
     problems
 }

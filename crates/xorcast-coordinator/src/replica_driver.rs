@@ -13,10 +13,11 @@ use xorcast_net::{get_process_cpu_time, get_timestamp, sleep_until};
 use crate::commit_stall::monitor_commit_stall;
 use crate::context::{ClockState, Context, ReplicaView};
 use crate::cpu_starvation::StarvationDetector;
+use crate::history::record_history;
 use crate::leadership::rebalance_leadership;
 use crate::log_lag::monitor_log_lag;
 use crate::mailbox::MailboxReceiver;
-use crate::restore::{check_geometry, finish_restore};
+use crate::state_checks::check_geometry;
 
 /// The thread polls its sockets after at most this much time on queued inputs.
 const INPUT_TIME_SLICE: Duration = Duration::from_millis(2);
@@ -41,7 +42,7 @@ pub async fn drive_replica(
     let mut clock_states = context.clock_state.subscribe();
     let is_decided = |state: &ClockState| !matches!(state, ClockState::Unknown | ClockState::Tied { .. });
     drop(tokio::time::timeout(CLOCK_CHECK_TIMEOUT, clock_states.wait_for(is_decided)).await);
-    finish_restore(&context).await?;
+    record_history(&context).await;
     check_geometry(&context.venue.read_state(), &context.config).map_err(io::Error::other)?;
     tracing::info!(log_index = context.raft.get_status().applied_log_index, "the replica has caught up and is ready");
     while heartbeats.try_recv().is_ok() {}

@@ -10,16 +10,13 @@ use std::time::Duration;
 
 use xorcast_control::{Command, ControlConfig, StoredConfig};
 use xorcast_net::{
-    ClusterConfig, ClusterSampler, ConfigError, MAX_CLOCK_OFFSET_S, MIN_REDUNDANT_REPLICA_COUNT, NodeSample,
-    ROLLOUT_POLL_INTERVAL, ServerId, ServerRole, Surveyor, get_timestamp, measure_system_clock_offset,
-    wait_for_restart_turn,
+    ClusterConfig, ConfigError, MAX_CLOCK_OFFSET_S, MIN_REDUNDANT_REPLICA_COUNT, NodeSample, ROLLOUT_POLL_INTERVAL,
+    ServerId, ServerRole, Surveyor, get_timestamp, measure_system_clock_offset, wait_for_restart_turn,
 };
 
 use crate::admission_pause::control_admission;
 use crate::command_level::raise_command_level;
 use crate::context::{ClockState, Context};
-use crate::deferred_merge::run_deferred_merges;
-use crate::restore::{MergeScope, merge_lost_config};
 
 /// A replica that has moved gets this long to hand over before the others disconnect it.
 const HANDOVER_DELAY: Duration = Duration::from_millis(700);
@@ -37,7 +34,6 @@ pub async fn supervise_replica(context: Arc<Context>, data_directory: PathBuf) -
         Err(error) = survey_servers(&context) => Err(error),
         Err(error) = control_admission(&context) => Err(error),
         never = raise_command_level(&context) => match never {},
-        never = run_deferred_merges(&context) => match never {},
         result = follow_configs(&context, data_directory) => result.map(|()| Stop::Exit),
         result = apply_configs(&context) => result.map(|()| Stop::Restart { clock_step_s: 0.0 }),
         () = context.raft.restart_signal.notified() => Ok(Stop::Restart { clock_step_s: 0.0 }),
@@ -79,12 +75,7 @@ async fn follow_configs(context: &Context, data_directory: PathBuf) -> Result<()
         let current = context.get_latest_config();
         let surveyed_config = surveys.borrow().find_later_config(&current);
         let surveyed_config = surveyed_config.or_else(|| context.peers.find_later_config(&current));
-        let surveyed_config = surveyed_config.or_else(|| find_lost_config(context, &current));
-        let next = match context.find_later_committed_config()?.map(Arc::new).or(surveyed_config) {
-            None => fetch_rotated_config(context, &current).await,
-            next => next,
-        };
-        let Some(next) = next else {
+        let Some(next) = context.find_later_committed_config()?.map(Arc::new).or(surveyed_config) else {
             propose_missing_config(context, &current);
             continue;
         };
@@ -108,34 +99,6 @@ async fn follow_configs(context: &Context, data_directory: PathBuf) -> Result<()
     }
 }
 
-/// From a restore until the next change, an origin can have a revision that the replicas have lost.
-/// `xorcast status` reports one that is not usable.
-fn find_lost_config(context: &Context, current: &ClusterConfig) -> Option<Arc<ClusterConfig>> {
-    let min_revision = context.venue.read_state().get_min_config_revision();
-    let config =
-        context.origin_survey.lock().find_later_config(current).filter(|config| config.revision < min_revision)?;
-    // After the confirmation, an unsafe change needs the commit that pauses admission.
-    let scope = match context.venue.read_state().get_unconfirmed_restore_time() {
-        Some(_) => MergeScope::All,
-        None => MergeScope::Safe { movable_origin: None, includes_radios: false },
-    };
-    // If the origin's revision lacks changes of `current`, the merge of its memory commits a successor of both.
-    (merge_lost_config(context, current, &config, scope)? == *config).then_some(config)
-}
-
-/// A replica with a new data directory can lack the authority of a rotation, which has signed the other replicas'
-/// certificates. An origin's revision supplies that for one survey. The result is still a replica's revision, because an
-/// origin's can have settings that a merge must defer.
-async fn fetch_rotated_config(context: &Context, current: &ClusterConfig) -> Option<Arc<ClusterConfig>> {
-    let has_config = context.venue.read_state().get_config().revision > 0;
-    if has_config || context.replica_view.borrow().is_ready || context.replica_survey.borrow().has_ready_server() {
-        return None;
-    }
-    let rotated = context.origin_survey.lock().find_later_config(current);
-    let sampler = ClusterSampler::new(&*rotated.filter(|rotated| current.trust.can_rotate_to(&rotated.trust))?).ok()?;
-    sampler.fetch_survey().await.replicas.find_later_config(current)
-}
-
 /// After a restore, the replicated state can lack the configuration that the nodes have.
 fn propose_missing_config(context: &Context, config: &ClusterConfig) {
     let is_missing = context.venue.read_state().get_config().revision < config.revision;
@@ -153,7 +116,7 @@ async fn apply_configs(context: &Context) -> Result<(), ConfigError> {
         let target = configs.borrow_and_update().clone();
         let needs_restart = context.needs_restart(&target);
         tokio::select! {
-            result = wait_for_restart_turn(server, &context.config, &target), if needs_restart => return result,
+            result = wait_for_restart_turn(server, &target), if needs_restart => return result,
             never = apply_live_settings(context, &target), if !needs_restart => match never {},
             _ = configs.changed() => {}
         }

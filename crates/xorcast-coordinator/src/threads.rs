@@ -1,27 +1,12 @@
 //! Threads that end with their owner.
 
 use std::io;
-use std::thread::JoinHandle;
 
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
+use xorcast_raft::JoinOnDrop;
 
 const URGENT_NICENESS_OFFSET: i32 = -10;
-
-/// Joins a thread when dropped. The owner first drops whatever keeps the thread running.
-pub struct JoinOnDrop(Option<JoinHandle<()>>);
-
-impl JoinOnDrop {
-    pub fn spawn(name: &str, function: impl FnOnce() + Send + 'static) -> io::Result<Self> {
-        Ok(Self(Some(std::thread::Builder::new().name(name.to_owned()).spawn(function)?)))
-    }
-}
-
-impl Drop for JoinOnDrop {
-    fn drop(&mut self) {
-        drop(self.0.take().map(JoinHandle::join));
-    }
-}
 
 /// A runtime with its own threads, so that its tasks never queue behind those of other runtimes.
 /// Dropping it cancels its tasks.

@@ -7,8 +7,7 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::watch;
 use xorcast_control::{Command, CommandLevel, LegacyState, Response, VenueState, decode_stored, encode_stored};
 use xorcast_proto::ListingRevision;
-
-use crate::raft::{Application, FORMAT_VERSION, StateEncoder};
+use xorcast_raft::{Application, FORMAT_VERSION, StateEncoder};
 
 #[derive(Default)]
 pub struct SharedVenue {
@@ -17,8 +16,6 @@ pub struct SharedVenue {
     legacy_state: Mutex<Option<LegacyState>>,
     /// Follows [`VenueState::get_write_revision`].
     pub write_revision: watch::Sender<u64>,
-    /// The highest write revision whose catalog record an origin has reported to this replica as stored.
-    pub remembered_revision: watch::Sender<u64>,
     /// Follows [`VenueState::get_command_level`]. A thread that holds the state can read it.
     pub command_level: Mutex<CommandLevel>,
     /// Follows [`VenueState::get_listing_revision`].

@@ -39,9 +39,6 @@ pub struct ClusterConfig {
     /// The simulated buses. Empty in a venue with another radio back end.
     #[serde(default)]
     pub radios: Vec<RadioConfig>,
-    /// The revision in which an operator committed these settings, if it is another. See [`Self::merge_changes`].
-    #[serde(skip)]
-    pub settings_revision: Option<u64>,
     pub trust: TrustAnchors,
 }
 
@@ -133,24 +130,16 @@ impl ClusterConfig {
 
     /// Parses and validates the text of a configuration file.
     pub fn parse(text: &str) -> Result<Self, ConfigError> {
-        let mut config: Self = parse_toml(text, validate_config)?;
-        config.read_revision_comment(text);
-        Ok(config)
+        parse_toml(text, validate_config)
     }
 
     pub fn to_toml(&self) -> String {
-        self.format_text(self.settings_revision.is_some())
-    }
-
-    fn format_text(&self, has_revision_comment: bool) -> String {
-        let text = format_toml(self);
-        if has_revision_comment { text + &self.format_revision_comment() } else { text }
+        format_toml(self)
     }
 
     /// Writes the configuration to `path`, replacing any file there atomically.
     pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
-        // In a file, the comment also shows a later reset of `revision`.
-        replace_file(path, &self.format_text(self.revision > 0 || self.settings_revision.is_some()), 0o644)
+        replace_file(path, &self.to_toml(), 0o644)
     }
 
     /// Lists the HTTPS addresses of the servers of `role`. A radio has none.

@@ -13,8 +13,6 @@ use crate::{ClusterConfig, ConfigError, InvalidSetting, ServerId, ServerRole, Su
 
 /// File name of a node's copy within its data directory.
 const LATEST_CONFIG_FILE: &str = "latest-cluster.toml";
-/// File name of the merge of the revisions that an origin has replaced with one that lacks their changes.
-const SUPERSEDED_CONFIG_FILE: &str = "superseded-cluster.toml";
 /// A disk that takes longer for that copy counts as stalled.
 const SAVE_TIMEOUT: Duration = Duration::from_secs(2);
 const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -141,52 +139,23 @@ impl ClusterConfig {
 
     /// Returns the copy in `data_directory` if that is a later revision, and otherwise this configuration.
     pub fn load_latest(&self, data_directory: &Path) -> Self {
-        match load_copy(&data_directory.join(LATEST_CONFIG_FILE)) {
-            Some(copy) if self.is_superseded_by(&copy) => copy,
-            // A file that a client of the API has written can lack the comment with `settings_revision`.
-            Some(copy)
-                if copy.revision == self.revision && copy.revision > 0 && self.check_fixed_settings(&copy).is_ok() =>
-            {
-                Self { settings_revision: copy.settings_revision, ..self.clone() }
-            }
-            _ => self.clone(),
-        }
-    }
-
-    /// Returns the merge of this configuration with the revisions in `data_directory`, if those have other changes.
-    pub fn load_stored_changes(&self, data_directory: &Path) -> Option<Self> {
-        let copies = [LATEST_CONFIG_FILE, SUPERSEDED_CONFIG_FILE].map(|name| load_copy(&data_directory.join(name)));
-        let merged = copies.iter().flatten().fold(self.clone(), Self::add_changes);
-        (merged != *self).then_some(merged)
-    }
-
-    /// Keeps the revision, because only a commit assigns one.
-    fn add_changes(self, other: &Self) -> Self {
-        let revision = self.revision;
-        self.merge_changes(other, 0).unwrap_or(self).with_revision(revision)
-    }
-
-    /// Stores the changes that this revision lacks, from `previous` and from the copy that it is about to replace.
-    fn save_superseded_changes(&self, previous: &Self, data_directory: &Path) -> Result<(), ConfigError> {
-        let merged = self.load_stored_changes(data_directory).unwrap_or_else(|| self.clone()).add_changes(previous);
-        if merged == *self { Ok(()) } else { merged.save(&data_directory.join(SUPERSEDED_CONFIG_FILE)) }
+        let copy = load_copy(&data_directory.join(LATEST_CONFIG_FILE));
+        copy.filter(|copy| self.is_superseded_by(copy)).unwrap_or_else(|| self.clone())
     }
 
     /// Like [`Self::save_latest`], but leaves the write to the background after `SAVE_TIMEOUT`: a server that kept its
     /// revision while its disk stalls would hold up the rollout. A write that fails after that timeout is repeated.
     pub async fn save_latest_with_timeout(&self, data_directory: &Path) -> Result<(), ConfigError> {
-        self.save_in_background(data_directory, None).await
+        self.save_in_background(data_directory, false).await
     }
 
     /// Like [`Self::save_latest_with_timeout`], but creates `data_directory`, and repeats every write that fails.
-    /// It keeps the changes of `previous` that this revision lacks, for [`Self::load_stored_changes`].
-    pub async fn save_latest_with_retries(&self, previous: &Self, data_directory: &Path) {
+    pub async fn save_latest_with_retries(&self, data_directory: &Path) {
         // The thread logs the error.
-        _ = self.save_in_background(data_directory, Some(previous.clone())).await;
+        _ = self.save_in_background(data_directory, true).await;
     }
 
-    async fn save_in_background(&self, data_directory: &Path, previous: Option<Self>) -> Result<(), ConfigError> {
-        let always_retries = previous.is_some();
+    async fn save_in_background(&self, data_directory: &Path, always_retries: bool) -> Result<(), ConfigError> {
         static SAVE_LOCK: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
         let (config, directory) = (self.clone(), data_directory.to_owned());
         let save_config = move || {
@@ -196,12 +165,7 @@ impl ClusterConfig {
                 _ = std::fs::create_dir_all(&directory);
             }
             // Another thread can have stored a later revision.
-            let latest = Some(config.load_latest(&directory)).filter(|stored| stored.revision > config.revision);
-            let latest = latest.as_ref().unwrap_or(&config);
-            if let Some(previous) = &previous {
-                latest.save_superseded_changes(previous, &directory)?;
-            }
-            latest.save_latest(&directory)
+            config.load_latest(&directory).save_latest(&directory)
         };
         let (sender, receiver) = tokio::sync::oneshot::channel();
         // A runtime would wait for its blocking tasks when the server stops.

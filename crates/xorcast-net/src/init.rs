@@ -115,7 +115,6 @@ impl ClusterSetup {
         };
         let config = ClusterConfig {
             revision: 0,
-            settings_revision: None,
             emulate_control_rtt: false,
             replicas_per_phone: None,
             venue,

@@ -5,8 +5,6 @@ mod address;
 mod backoff;
 mod certificates;
 mod config;
-mod config_merge;
-mod config_offer;
 mod config_revision;
 mod connection;
 mod connection_fault;

@@ -91,7 +91,6 @@ impl ClusterConfig {
         // The pattern is exhaustive, so a new field does not compile without a rule.
         let Self {
             revision: _,
-            settings_revision: _,
             trust,
             emulate_control_rtt,
             replicas_per_phone,

@@ -25,11 +25,10 @@ impl ClusterConfig {
         if let Some(scheme) = scheme.filter(|scheme| Value::clone(scheme).try_into::<Scheme>().is_err()) {
             *scheme = Scheme::default().as_str().into();
         }
-        let mut config: Self = serde_path_to_error::deserialize(KnownKeys(table.into())).map_err(|error| {
+        let config: Self = serde_path_to_error::deserialize(KnownKeys(table.into())).map_err(|error| {
             ConfigError::Syntax(format!("key `{}`: {}", error.path(), redact_secrets(error.inner().message())))
         })?;
         validate_config(&Self { venue: select_phone_parameters(&config.venue), ..config.clone() })?;
-        config.read_revision_comment(text);
         Ok(config)
     }
 }

@@ -47,22 +47,6 @@ impl TrustAnchors {
         trusted_keys.iter().flatten().any(|key| self.retired_coordinator_keys.contains(key))
     }
 
-    /// Returns whether these anchors result from a rotation or a retirement that `other` lacks.
-    pub(crate) fn is_later_than(&self, other: &Self) -> bool {
-        self.has_retired_key_of(other)
-            || (!other.is_rotating() && other.can_rotate_to(self))
-            || (other.is_retirement_partial() && *self == other.without_previous_keys())
-    }
-
-    /// Retires the previous generation, except for the key of manifests, which only `xorcast keys retire` can sign again.
-    pub fn with_partial_retirement(&self) -> Self {
-        Self { origin_key: self.origin_key, ..self.without_previous_keys() }
-    }
-
-    pub fn is_retirement_partial(&self) -> bool {
-        self.origin_key.get_previous_key().is_some() && self.coordinator_key.get_previous_key().is_none()
-    }
-
     /// Returns the anchors from before the rotation, or `None` if none is in progress.
     fn get_previous_generation(&self) -> Option<Self> {
         Some(Self {

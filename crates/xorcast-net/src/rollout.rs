@@ -182,21 +182,14 @@ fn is_reconnecting(report: &NodeReport) -> bool {
 }
 
 /// Waits until `server` can restart with `target`. A radio does so at once.
-pub async fn wait_for_restart_turn(
-    server: ServerId,
-    running: &ClusterConfig,
-    target: &ClusterConfig,
-) -> Result<(), ConfigError> {
+pub async fn wait_for_restart_turn(server: ServerId, target: &ClusterConfig) -> Result<(), ConfigError> {
     if server.role == ServerRole::Radio {
         return Ok(());
     }
     let (sampler, mut last_dependency) = (ClusterSampler::new(target)?, None);
     loop {
         let survey = sampler.fetch_survey().await;
-        // The origin has returned with settings which a restore has lost, and a merge has deferred.
-        let has_lost_settings =
-            server.role == ServerRole::Origin && running.get_settings_revision() > target.get_settings_revision();
-        let Some(dependency) = survey.find_restart_dependency(server, target).filter(|_| !has_lost_settings) else {
+        let Some(dependency) = survey.find_restart_dependency(server, target) else {
             return Ok(());
         };
         if last_dependency.replace(dependency) != Some(dependency) {

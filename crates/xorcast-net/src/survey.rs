@@ -85,13 +85,12 @@ pub struct NodeReport {
     /// For each origin, whether its reports reach any replica. Empty unless the server is a ready replica.
     #[serde(default)]
     pub is_origin_alive: Vec<bool>,
-    /// For each origin, whether `latest_config` accounts for the changes that it remembers from before the last restore.
-    /// Empty unless the server is a ready replica.
+    /// Why an origin cannot archive the log.
     #[serde(default)]
-    pub is_origin_merged: Vec<bool>,
-    /// Describes the changes, except of keys, that an origin remembers and that `latest_config` lacks.
+    pub archive_fault: Option<String>,
+    /// The files in which an origin keeps log entries that a restore has discarded.
     #[serde(default)]
-    pub unapplied_changes: Vec<String>,
+    pub abandoned_logs: Vec<String>,
     /// Zero for an origin.
     #[serde(default)]
     pub applied_log_index: u64,
@@ -135,8 +134,8 @@ impl NodeReport {
             token_key: None,
             connected_replicas: Vec::new(),
             is_origin_alive: Vec::new(),
-            is_origin_merged: Vec::new(),
-            unapplied_changes: Vec::new(),
+            archive_fault: None,
+            abandoned_logs: Vec::new(),
             applied_log_index: 0,
             log_write_s: 0.0,
             disk_fault: None,

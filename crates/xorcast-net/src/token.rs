@@ -46,6 +46,8 @@ pub enum Scope {
     PhoneIssuer,
     /// An operator who holds the coordinators' key. The API does not issue it.
     Recovery,
+    /// Reads the origins' log archives, and nothing else. The API does not issue it.
+    Archive,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

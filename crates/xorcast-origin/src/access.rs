@@ -2,7 +2,7 @@
 //!
 //! Fills are free only while a majority of replicas has recently answered and the newest answer says `placement`.
 //! An origin that is cut off, alone or with a stale replica, therefore falls back to grants and the cap.
-//! A revocation is final. The origin stores it, so that the replicas get it back after a restore from a backup.
+//! A revocation is final. The origin stores it, and returns it to a cluster whose restore has discarded it.
 
 use std::path::Path;
 use std::sync::{Arc, Mutex};
@@ -43,6 +43,8 @@ struct PolicyState {
     log_index: u64,
     phase: Option<Phase>,
     revoked_token_ids: FxHashSet<u64>,
+    /// The number of revocations in the newest answer.
+    recorded_count: usize,
 }
 
 impl PolicyState {
@@ -172,6 +174,20 @@ impl AccessControl {
         tokio::task::spawn_blocking(move || access.save_revocations());
     }
 
+    /// Sends the revocations to the cluster while that lacks one. A set union needs no order, so it cannot conflict.
+    pub async fn return_revocations(self: Arc<Self>, api: ApiClient) {
+        loop {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            let has_unrecorded_id = {
+                let policy = lock_mutex(&self.policy);
+                policy.phase.is_some() && policy.revoked_token_ids.len() > policy.recorded_count
+            };
+            if has_unrecorded_id && let Err(error) = api.send_origin_revocations(&self.list_revoked_token_ids()).await {
+                tracing::debug!(%error, "cannot send the revocations that the cluster lacks");
+            }
+        }
+    }
+
     /// Returns whether `answer` has a new revocation.
     fn record_answer(&self, replica_index: usize, requested_at: Instant, answer: OriginPolicy) -> bool {
         let (mut policy, log_index) = (lock_mutex(&self.policy), answer.applied_log_index);
@@ -184,6 +200,7 @@ impl AccessControl {
                 tracing::info!(phase = ?answer.phase, "the match phase has changed");
             }
             policy.log_index = log_index;
+            policy.recorded_count = answer.revoked_token_ids.len();
             policy.phase = Some(answer.phase);
             self.unconfirmed_restore_time.send_replace(answer.unconfirmed_restore_time);
         }

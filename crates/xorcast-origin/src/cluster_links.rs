@@ -69,11 +69,10 @@ impl ClusterLinks {
                 client,
             ));
             let api = self.create_api_client(vec![base_urls[index].clone()]);
-            let http_address = config.origins[usize::from(origin_index)].http_address.to_string();
-            tasks.spawn(context.memory.clone().follow_replica(origin_index, http_address, api.clone()));
             tasks.spawn(context.access.clone().follow_replica(index, api.clone()));
             tasks.spawn(report_to_replica(context.clone(), origin_index, index, api));
         }
+        tasks.spawn(context.access.clone().return_revocations(self.create_api_client(base_urls.clone())));
         tasks.spawn(follow_catalog(context.clone(), self.create_api_client(base_urls)));
         tasks.spawn(copy_retained_clips(context.clone(), self.origin_client.clone(), peer_addresses));
         tasks

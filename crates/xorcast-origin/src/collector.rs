@@ -4,7 +4,7 @@
 //! of the catalog count as evidence: the time runs from one read's request to another's, never on the local clock alone.
 //! It starts again when the process does, and after an interval without reads, in which the clip can have been listed.
 
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -13,7 +13,6 @@ use xorcast_proto::Hash;
 
 use crate::library::Library;
 use crate::lock_mutex;
-use crate::memory::CatalogMemory;
 use crate::store_error::StoreError;
 use crate::surveyor::Catalog;
 
@@ -25,7 +24,6 @@ const MIN_COPY_LIFETIME: Duration = Duration::from_secs(900);
 pub struct GarbageCollector {
     retention: Duration,
     absences: Mutex<Absences>,
-    memory: Arc<CatalogMemory>,
 }
 
 #[derive(Default)]
@@ -54,8 +52,8 @@ impl Absences {
 }
 
 impl GarbageCollector {
-    pub fn new(retention: Duration, memory: Arc<CatalogMemory>) -> Self {
-        Self { retention, memory, absences: Mutex::default() }
+    pub fn new(retention: Duration) -> Self {
+        Self { retention, absences: Mutex::default() }
     }
 
     /// Restarts the clip's retention time. Call before writing the clip.
@@ -83,10 +81,9 @@ impl GarbageCollector {
     /// Returns the number of clips that were stored before.
     pub fn remove_expired_clips(&self, library: &Library, catalog: &Catalog) -> Result<usize, StoreError> {
         let stored = FxHashSet::from_iter(library.store.list_clips()?);
-        let candidates = &stored - &FxHashSet::from_iter(self.memory.list_referenced_hashes());
         // An upload of an expired clip waits for this lock, so its file is not deleted.
         let mut absences = lock_mutex(&self.absences);
-        for encoding_hash in &absences.record_catalog(catalog, &candidates, self.retention) {
+        for encoding_hash in &absences.record_catalog(catalog, &stored, self.retention) {
             library.remove_clip(encoding_hash)?;
             tracing::info!(encoding_hash = format_hash(encoding_hash), "deleted a clip that is not in the catalog");
         }

@@ -6,10 +6,10 @@ use xorcast_coding::SigningKey;
 use xorcast_net::{BulkGroup, ClusterConfig};
 
 use crate::access::AccessControl;
+use crate::archive::ArchiveHost;
 use crate::collector::GarbageCollector;
 use crate::disk_monitor::DiskMonitor;
 use crate::library::Library;
-use crate::memory::CatalogMemory;
 use crate::metrics::Metrics;
 use crate::pacer::PacerHandle;
 use crate::surveyor::Surveyor;
@@ -22,9 +22,9 @@ pub struct Context {
     pub latest_config: tokio::sync::watch::Sender<Arc<ClusterConfig>>,
     pub signing_key: SigningKey,
     pub access: Arc<AccessControl>,
+    pub archive: Arc<ArchiveHost>,
     pub library: Arc<Library>,
     pub collector: GarbageCollector,
-    pub memory: Arc<CatalogMemory>,
     pub surveyor: Surveyor,
     pub voter_probes: VoterProbes,
     pub disk_monitor: DiskMonitor,

@@ -11,12 +11,13 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use futures_util::StreamExt;
 use tokio::sync::oneshot;
-use xorcast_api::{ORIGIN_MEMORY_PATH, OriginMemory, Phase, RETENTION_PATH, REVOKED_TOKENS_PATH};
+use xorcast_api::{ARCHIVE_PATH, Phase, RETENTION_PATH, REVOKED_TOKENS_PATH};
 use xorcast_net::{NODE_REPORT_PATH, NodeReport, Scope, classify_request, get_timestamp, has_same_protocol};
 use xorcast_origin_client::INSPECTIONS_PATH;
 use xorcast_origin_client::protocol::UPLOAD_CHECK_PATH;
 use xorcast_origin_core::{LeaseRequest, PhoneContact};
 
+use crate::archive::answer_archive_request;
 use crate::context::Context;
 use crate::download::pace_download;
 use crate::free_responses::get_connection;
@@ -27,11 +28,12 @@ use crate::retained_clips::{STORED_FILES_PATH, list_stored_files, restart_retent
 use crate::{fill, upload};
 
 const MAX_JSON_BYTES: usize = 1024;
+const MAX_ARCHIVE_REQUEST_BYTES: usize = 64 << 10;
 /// Covers both renditions of a full catalog.
 const MAX_HASH_LIST_BYTES: usize = 2 << 20;
 
 /// `token` is the origin's own.
-pub fn build_router(context: Arc<Context>, origin_index: u8, token: &xorcast_net::Token) -> Router {
+pub fn build_router(context: Arc<Context>, token: &xorcast_net::Token) -> Router {
     let (token_id, trusted) =
         (token.read_unverified_claims().ok().map(|claims| claims.id), context.config.trust.token_key);
     let mut keys = std::iter::once(trusted.without_previous_key()).chain(trusted.get_previous_key());
@@ -39,8 +41,7 @@ pub fn build_router(context: Arc<Context>, origin_index: u8, token: &xorcast_net
     let started_at = get_timestamp();
     let get_node_report = async move |state: State<Arc<Context>>| {
         let config = state.latest_config.borrow().clone();
-        let mut report = NodeReport::new(config.revision, &config, started_at);
-        report.unapplied_changes.clone_from(&state.memory.unapplied_changes);
+        let report = NodeReport::new(config.revision, &config, started_at);
         let disk_fault = state.disk_monitor.get_fault().map(|fault| fault.to_string());
         let PhoneContact { reached_at, failed_over_at, fill_reached_at, fill_failed_over_at } =
             state.pacer.get_phone_contact();
@@ -50,6 +51,8 @@ pub fn build_router(context: Arc<Context>, origin_index: u8, token: &xorcast_net
             token_id,
             token_key,
             disk_fault,
+            archive_fault: state.archive.get_fault(),
+            abandoned_logs: state.archive.list_abandoned_logs().iter().map(|path| path.display().to_string()).collect(),
             reached_at,
             failed_over_at,
             fill_reached_at,
@@ -70,7 +73,7 @@ pub fn build_router(context: Arc<Context>, origin_index: u8, token: &xorcast_net
         .route(LEASE_PATH, post(answer_lease_request))
         .route(NODE_REPORT_PATH, get(get_node_report))
         .route(REVOKED_TOKENS_PATH, get(list_revoked_tokens))
-        .route(ORIGIN_MEMORY_PATH, get(move |state, headers| get_memory(state, headers, origin_index)))
+        .route(ARCHIVE_PATH, post(answer_archive_request).layer(DefaultBodyLimit::max(MAX_ARCHIVE_REQUEST_BYTES)))
         .route("/healthz", get(|| async { "ok\n" }))
         .route("/readyz", get(get_readiness))
         .route("/metrics", get(get_metrics))
@@ -137,23 +140,6 @@ async fn list_revoked_tokens(
     let claims = context.access.authenticate_request(&headers)?;
     claims.require_scope(Scope::Origin).or(claims.require_scope(Scope::Viewer))?;
     Ok(Json(context.access.list_revoked_token_ids()))
-}
-
-async fn get_memory(
-    State(context): State<Arc<Context>>,
-    headers: HeaderMap,
-    origin_index: u8,
-) -> Result<Json<OriginMemory>, HttpError> {
-    context.access.authenticate_request(&headers)?.require_scope(Scope::Viewer)?;
-    let xorcast_api::OriginRecord { catalog, layouts } = (*context.memory.get_record()).clone();
-    Ok(Json(OriginMemory {
-        origin_index,
-        config: context.latest_config.borrow().to_toml(),
-        superseded_config: context.memory.superseded_config.clone(),
-        revoked_token_ids: context.access.list_revoked_token_ids(),
-        catalog,
-        layouts,
-    }))
 }
 
 async fn get_metrics(State(context): State<Arc<Context>>, headers: HeaderMap) -> Result<Response, HttpError> {

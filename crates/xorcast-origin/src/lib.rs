@@ -3,6 +3,7 @@
 //! `xorcast-origin-core` decides what to send under the cap; this crate adds the disk and the sockets.
 
 mod access;
+mod archive;
 mod clip;
 mod clip_file;
 mod cluster_links;
@@ -24,7 +25,6 @@ mod inventory;
 mod library;
 mod library_source;
 mod maintenance;
-mod memory;
 mod metrics;
 mod pacer;
 mod region;
@@ -40,6 +40,7 @@ mod upload;
 mod verification_mark;
 mod voter_probes;
 
+pub use archive::get_archive_path;
 pub use server::{DEFAULT_RETENTION, OriginOptions, OriginServer, StartError};
 pub use store_error::{Damage, StoreError};
 

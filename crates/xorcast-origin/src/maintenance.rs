@@ -35,7 +35,15 @@ pub async fn repair_store(context: Arc<Context>) {
         let survey = wait_for_survey(&mut surveys, RETRY_INTERVAL).await;
         let (task_context, catalog) = (context.clone(), context.surveyor.catalog.borrow().clone());
         let catalog = catalog.expect("a survey follows a catalog");
-        match run_blocking(move || task_context.collector.remove_expired_clips(&task_context.library, &catalog)).await {
+        let collect_garbage = move || {
+            let Context { collector, library, archive, .. } = &*task_context;
+            // The discarded writes can have published the files that the catalog lacks.
+            match archive.has_abandoned_log() {
+                true => library.store.list_clips().map(|clips| clips.len()),
+                false => collector.remove_expired_clips(library, &catalog),
+            }
+        };
+        match run_blocking(collect_garbage).await {
             Ok(stored_count) => _ = context.metrics.stored_clips.set(stored_count as i64),
             Err(error) => tracing::error!(%error, "cannot delete the clips that are not in the catalog"),
         }

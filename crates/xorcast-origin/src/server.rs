@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
+use xorcast_api::ArchiveTransport;
 use xorcast_net::{
     Acceptor, BulkGroup, ClusterConfig, ConfigError, HttpsListener, OriginSecrets, ServerRole, build_https_client,
     create_https_client_builder, serve_http,
@@ -13,6 +14,7 @@ use xorcast_net::{
 use xorcast_origin_core::OriginConfig;
 
 use crate::access::AccessControl;
+use crate::archive::ArchiveHost;
 use crate::cluster_links::ClusterLinks;
 use crate::collector::GarbageCollector;
 use crate::context::Context;
@@ -21,7 +23,6 @@ use crate::egress_log::EgressLog;
 use crate::library::Library;
 use crate::library_source::LibrarySource;
 use crate::maintenance::{prepare_clips, repair_store};
-use crate::memory::CatalogMemory;
 use crate::metrics::Metrics;
 use crate::pacer::Pacer;
 use crate::store::Store;
@@ -102,25 +103,28 @@ impl OriginServer {
         let library = Arc::new(Library::new(store, config.venue.geometry, origin_client.clone(), peer_addresses));
         let free_connections = BulkGroup::default();
         let access = Arc::new(AccessControl::new(config.clone(), &data_directory, free_connections.clone()));
-        let memory = Arc::new(CatalogMemory::open(&data_directory, &config));
+        let latest_config = watch::Sender::new(config.clone());
+        let archive = Arc::new(ArchiveHost::open(&data_directory));
+        let replicas = ArchiveTransport::to_replicas(latest_config.subscribe(), &secrets.token)?;
+        tasks.spawn(archive.clone().follow_log(origin_index as u8, replicas));
+        tasks.spawn(archive.clone().check_files());
         let pacer_config =
             OriginConfig::new(&config.venue, origin_index as u8, origin_count, config.coordinators.len() as u8);
         let pacer_config = OriginConfig { config_revision: config.revision, ..pacer_config };
         let source = LibrarySource::new(library.clone());
         let pacer = Pacer::new(pacer_config, source, free_connections.clone(), egress_log, metrics.clone());
-        let latest_config = watch::Sender::new(config.clone());
         let context = Arc::new(Context {
             handshake_bytes: HANDSHAKE_OVERHEAD_BYTES + secrets.tls.certificate.len() as u64 * 3 / 4,
             signing_key: secrets.signing_key,
             voter_probes: VoterProbes::new(config.coordinators.len()),
             disk_monitor: DiskMonitor::default(),
-            collector: GarbageCollector::new(retention, memory.clone()),
-            memory,
+            collector: GarbageCollector::new(retention),
             pacer: pacer.handle.clone(),
             free_connections,
             latest_config: latest_config.clone(),
             config,
             access,
+            archive,
             surveyor: Surveyor::default(),
             library,
             metrics,
@@ -136,7 +140,7 @@ impl OriginServer {
         tasks.spawn(prepare_clips(context.clone()));
         tasks.spawn(fetch::serve_fetches(context.clone(), fetch_listener, acceptor));
         let ((http_shutdown, shutdown_signal), mut http_task) = (oneshot::channel(), JoinSet::new());
-        let router = http::build_router(context, origin_index, &secrets.token);
+        let router = http::build_router(context, &secrets.token);
         http_task.spawn(serve_http(http_listener, router, drop, async { _ = shutdown_signal.await }));
         Ok(Self { latest_config, tasks, http_task, http_shutdown })
     }

@@ -198,7 +198,7 @@ impl Model {
                     self.record.extend(holdings.into_iter().map(|holding| (holding.content, holding)));
                     self.record.retain(|_, holding| holding.prefix_length > 0);
                 }
-                CoordinatorMessage::PlacementRecorded { sequence }
+                CoordinatorMessage::PlacementRecorded { sequence, is_unconfirmed: false }
             }
             PhoneMessage::WithdrawPieces { serial, lengths, age: Some(age) } if lengths == self.withdrawn => {
                 assert!(age >= timing::COMMIT_TIMEOUT);

@@ -67,6 +67,7 @@ pub enum Event {
         sequence: u64,
         is_full: bool,
         holdings: Vec<Holding>,
+        is_confirmed: bool,
     },
     /// The gateway serves each byte at `url` as soon as it is verified.
     Accepted {

@@ -68,6 +68,8 @@ pub struct PlacementRecord {
     pub sequence: u64,
     pub is_full: bool,
     pub holdings: Vec<Holding>,
+    /// An origin's archive or every replica has it too. Otherwise the phone reports again if the cluster loses it.
+    pub is_confirmed: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

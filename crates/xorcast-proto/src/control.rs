@@ -235,6 +235,10 @@ pub enum CoordinatorMessage {
     PlacementRecorded {
         #[n(0)]
         sequence: u64,
+        /// Neither an origin's archive nor every replica had it in time. If it is lost, the allocation's revision changes,
+        /// and the phone reports again.
+        #[cbor(n(1), default)]
+        is_unconfirmed: bool,
     },
     /// The report is older than the phone's last recorded one, or the phone is not enrolled. If that report is still
     /// in flight, the phone enrols again and sends a full report with a sequence above `report_sequence`.

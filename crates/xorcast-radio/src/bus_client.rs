@@ -22,8 +22,6 @@ use crate::{EventBatch, Radio, RadioCommand, RadioEvent};
 const RETRY_DELAYS: RangeInclusive<Duration> = Duration::from_millis(50)..=Duration::from_secs(2);
 /// Two servers disagree about a phone's cell only while an operator's request is on its way to one of them.
 const REDIRECT_DELAY: Duration = Duration::from_millis(2);
-/// The first attempt on a fallback starts this much later, so that phones prefer the configured server if both run.
-const FALLBACK_DELAY: Duration = Duration::from_millis(250);
 const MIN_READ_BYTES: usize = 16 << 10;
 const MAX_READ_BYTES: usize = 256 << 10;
 
@@ -31,16 +29,6 @@ impl Radio {
     /// Connects in the background, and again after a failure or a move to a cell of another server.
     /// The phone is in `default_cell` unless an operator has set its cell. Requires a Tokio runtime.
     pub fn connect_to_bus(config: &ClusterConfig, token: Token, default_cell: CellId) -> Result<Self, ConfigError> {
-        Self::connect_with_fallback(config, token, default_cell, |_| None)
-    }
-
-    /// Like [`Self::connect_to_bus`], but concurrently tries the server that `find_fallback` has for the cell.
-    pub fn connect_with_fallback(
-        config: &ClusterConfig,
-        token: Token,
-        default_cell: CellId,
-        find_fallback: impl Fn(CellId) -> Option<RadioConfig> + Send + Sync + 'static,
-    ) -> Result<Self, ConfigError> {
         let (servers, connector) = (config.radios.clone(), Connector::for_radio(config, token)?);
         Ok(Self::spawn(async move |commands, events| {
             let backoff = Backoff::new(get_timestamp(), RETRY_DELAYS);
@@ -55,16 +43,10 @@ impl Radio {
             // Any server knows the phone's cell, so the first one stands in for a cell that has none.
             let find_server = |cell: CellId| servers.iter().find(|server| server.cells.contains(&cell.0));
             while let Some(server) = find_server(client.cell).or(servers.first()) {
-                let cell = client.cell;
-                let find_fallback = || find_fallback(cell).filter(|fallback| fallback.address != server.address);
-                let (server, stream) = tokio::select! {
-                    biased;
-                    stream = client.connect_with_retries(server, &connector) => (server.clone(), stream),
-                    connection = connect_to_fallback(find_fallback, &connector) => connection,
-                };
-                match client.run_connection(&server, stream, default_cell).await {
+                let stream = client.connect_with_retries(server, &connector).await;
+                match client.run_connection(server, stream, default_cell).await {
                     Ok(()) => tokio::time::sleep(REDIRECT_DELAY).await,
-                    Err(error) => client.handle_failure(&server, error).await,
+                    Err(error) => client.handle_failure(server, error).await,
                 }
             }
         }))
@@ -152,23 +134,6 @@ impl BusClient<'_> {
 
 async fn open_stream(server: &RadioConfig, connector: &Connector) -> Result<TcpStream, ConnectError> {
     Ok(connector.connect_stream(&server.address).await?.into_inner().0)
-}
-
-/// Retries until a server that `find_fallback` returns accepts the connection.
-async fn connect_to_fallback(
-    find_fallback: impl Fn() -> Option<RadioConfig>,
-    connector: &Connector,
-) -> (RadioConfig, TcpStream) {
-    let mut backoff = Backoff::new(get_timestamp(), RETRY_DELAYS);
-    tokio::time::sleep(FALLBACK_DELAY).await;
-    loop {
-        if let Some(server) = find_fallback()
-            && let Ok(stream) = open_stream(&server, connector).await
-        {
-            return (server, stream);
-        }
-        tokio::time::sleep(backoff.draw_delay(get_timestamp())).await;
-    }
 }
 
 async fn send_commands(commands: &CommandQueue, mut writer: MessageWriter) -> std::io::Result<Infallible> {

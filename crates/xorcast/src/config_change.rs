@@ -26,8 +26,6 @@ pub struct ConfigChange<'a> {
     pub committed: ClusterConfig,
     /// The change is an increment, so another command's commit of the same configuration does not complete it.
     pub is_exclusive: bool,
-    /// The command concerns only the keys, so it omits an unchanged write that would discard a merge's deferred settings.
-    pub is_key_change: bool,
 }
 
 impl<'a> ConfigChange<'a> {
@@ -40,15 +38,7 @@ impl<'a> ConfigChange<'a> {
         let local = ClusterConfig::load(&api.config)?;
         let client = wait.configure_client(ApiClient::for_cluster(&local, token)?);
         let committed = ClusterConfig::parse(&client.get_config().await?).context("the cluster's configuration")?;
-        Ok(Self {
-            api,
-            timeout: wait.get_timeout(),
-            client,
-            local,
-            committed,
-            is_exclusive: false,
-            is_key_change: false,
-        })
+        Ok(Self { api, timeout: wait.get_timeout(), client, local, committed, is_exclusive: false })
     }
 
     /// Fails if the operator's file has edits, which a commit would overwrite.
@@ -68,9 +58,7 @@ impl<'a> ConfigChange<'a> {
     /// The edits of a file with an earlier revision cannot be told from the cluster's changes since then.
     fn back_up_outdated_file(&self, next: &ClusterConfig) -> anyhow::Result<()> {
         if self.local.revision < self.committed.revision && !self.local.list_changes(next).is_empty() {
-            let path = self.api.config.with_added_extension(format!("revision-{}", self.local.revision));
-            replace_file(&path, &std::fs::read_to_string(&self.api.config)?, 0o644)?;
-            eprintln!("warning: the file is outdated, so no edit in it is applied; {} is a copy", path.display());
+            back_up_config_file(&self.api.config, self.local.revision)?;
         }
         Ok(())
     }
@@ -79,12 +67,10 @@ impl<'a> ConfigChange<'a> {
     /// Returns the committed configuration and the text for the operator.
     pub async fn commit_config(&self, mut config: ClusterConfig) -> anyhow::Result<(ClusterConfig, String)> {
         config.revision = self.committed.revision;
-        config.settings_revision = self.committed.settings_revision;
         let sampler = ClusterSampler::new(&config)?;
         let first_survey = sampler.fetch_survey().await;
         if config != self.committed {
             config.revision += 1;
-            config.settings_revision = self.committed.select_settings_revision(&config);
             self.committed.validate_successor(&config)?;
             xorcast_net::validate_config(&config)?;
         }
@@ -92,14 +78,8 @@ impl<'a> ConfigChange<'a> {
         // An unchanged configuration is sent too, because an interrupted command's change can still be on its way.
         config.revision = match self.is_exclusive {
             true => self.client.set_config_exclusively(config.to_toml()).await?,
-            false if self.is_key_change && config == self.committed && config.settings_revision.is_some() => {
-                config.revision
-            }
             false => self.client.set_config(config.to_toml()).await?,
         };
-        if config.revision != self.committed.revision {
-            config.settings_revision = self.committed.select_settings_revision(&config);
-        }
         save_public_files(&config, &self.api.config)?;
         let is_new =
             |ServerId { role, index }| config.list_addresses(role, index) != self.committed.list_addresses(role, index);
@@ -182,6 +162,14 @@ impl<'a> ConfigChange<'a> {
     pub fn print_result(&self, config: &ClusterConfig, text: String) -> anyhow::Result<()> {
         self.api.print_result(&serde_json::json!({ "revision": config.revision, "message": text }), |_| text)
     }
+}
+
+/// Copies the file of the outdated `revision`, which is about to be replaced.
+pub fn back_up_config_file(config_path: &Path, revision: u64) -> anyhow::Result<()> {
+    let path = config_path.with_added_extension(format!("revision-{revision}"));
+    replace_file(&path, &std::fs::read_to_string(config_path)?, 0o644)?;
+    eprintln!("warning: the file is outdated, so no edit in it is applied; {} is a copy", path.display());
+    Ok(())
 }
 
 pub fn save_public_files(config: &ClusterConfig, config_path: &Path) -> anyhow::Result<()> {

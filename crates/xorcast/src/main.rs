@@ -123,7 +123,7 @@ define_subcommands! {
     Keys => keys,
     /// Save the coordinator's replicated state to a file.
     Backup => backup,
-    /// Create a replica's data directory from a backup.
+    /// Create a replica's data directory from the origins' log archives, or from a backup.
     Restore => restore,
 }
 

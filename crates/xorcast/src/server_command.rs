@@ -55,7 +55,7 @@ impl Server<'_> {
             let mut shutdown = std::pin::pin!(wait_for_shutdown_signal());
             let survey = self.fetch_first_survey(&config).await?;
             let mut clock_step_s = self.find_clock_step(&survey).unwrap_or(0.0);
-            if let Some(next) = self.find_next_config(&survey, &config) {
+            if let Some(next) = survey.find_later_config(&config) {
                 self.adopt_config(&config, &next).await?;
                 config = next;
             }
@@ -81,11 +81,7 @@ impl Server<'_> {
     }
 
     fn needs_restart(&self, running: &ClusterConfig, next: &ClusterConfig) -> bool {
-        // An origin compares its remembered changes with the result of a merge only at its start.
-        let is_merge = running.settings_revision.is_some() || next.settings_revision.is_some();
-        running.needs_restart(next)
-            || (self.role == ServerRole::Radio && next.radios != running.radios)
-            || (self.role == ServerRole::Origin && is_merge)
+        running.needs_restart(next) || (self.role == ServerRole::Radio && next.radios != running.radios)
     }
 
     /// An origin interprets the replicas' timestamps, so it takes their time if its own differs.
@@ -116,32 +112,13 @@ impl Server<'_> {
         Ok(surveyor.surveys.borrow().clone())
     }
 
-    fn find_next_config(&self, survey: &Survey, config: &ClusterConfig) -> Option<Arc<ClusterConfig>> {
-        survey.find_later_config(config).filter(|next| !self.is_awaiting_merge(survey, config, next))
-    }
-
-    /// An origin whose move or addition a restore has lost would exit with the replicas' revision, so it keeps its own
-    /// until they have merged that.
-    fn is_awaiting_merge(&self, survey: &Survey, config: &ClusterConfig, next: &ClusterConfig) -> bool {
-        let is_merged =
-            survey.list_samples().any(|(_, sample)| sample.report.is_origin_merged.get(self.index) == Some(&true));
-        let addresses = config.list_addresses(self.role, self.index);
-        let keeps_addresses = |other: &ClusterConfig| other.list_addresses(self.role, self.index) == addresses;
-        self.role == ServerRole::Origin
-            && !is_merged
-            && !keeps_addresses(next)
-            && next.merge_changes(config, 0).is_some_and(|merged| keeps_addresses(&merged))
-    }
-
     /// Returns a later revision that another origin runs, while this origin reaches no ready replica.
     async fn wait_for_relayed_config(&self, config: &ClusterConfig) -> Result<Arc<ClusterConfig>, ConfigError> {
         let (mut origins, sampler) = (Surveyor::spawn(config, ServerRole::Origin)?, ClusterSampler::new(config)?);
         loop {
             _ = origins.surveys.changed().await;
             let Some(next) = origins.surveys.borrow().find_later_config(config) else { continue };
-            // After a restore, ready replicas decide what remains of an origin's later revision.
-            let replicas = sampler.fetch_survey().await.replicas;
-            if !replicas.has_ready_server() && !self.is_awaiting_merge(&replicas, config, &next) {
+            if !sampler.fetch_survey().await.replicas.has_ready_server() {
                 return Ok(next);
             }
         }
@@ -150,7 +127,7 @@ impl Server<'_> {
     /// Stores `next`, and fails if it has moved this server.
     async fn adopt_config(&self, config: &ClusterConfig, next: &ClusterConfig) -> Result<(), ConfigError> {
         tracing::info!(revision = next.revision, "the cluster configuration has changed");
-        next.save_latest_with_retries(config, self.data_directory).await;
+        next.save_latest_with_retries(self.data_directory).await;
         config.check_server_addresses(next, self.role, self.index)
     }
 
@@ -159,7 +136,7 @@ impl Server<'_> {
         loop {
             let running = &updates.borrow().clone();
             let change = tokio::select! {
-                result = wait_for_restart_turn(server, running, &target), if target.revision > running.revision => {
+                result = wait_for_restart_turn(server, &target), if target.revision > running.revision => {
                     return result.map(|()| Stop::Restart { config: target.clone(), clock_step_s: 0.0 });
                 }
                 change = self.wait_for_change(&target) => change?,
@@ -187,7 +164,7 @@ impl Server<'_> {
             if self.role != ServerRole::Radio {
                 survey.check_agreement(config)?;
             }
-            if let Some(next) = self.find_next_config(&survey, config) {
+            if let Some(next) = survey.find_later_config(config) {
                 return Ok(Change::Config(next));
             } else if let Some(step_s) = self.find_clock_step(&survey) {
                 return Ok(Change::Clock { step_s });

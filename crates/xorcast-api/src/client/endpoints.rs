@@ -37,6 +37,10 @@ impl ApiClient {
         self.get_json("/v1/origin-policy").await
     }
 
+    pub async fn send_origin_revocations(&self, token_ids: &[u64]) -> Result<(), ApiError> {
+        self.send_json(Method::POST, crate::ORIGIN_REVOCATIONS_PATH, &token_ids).await
+    }
+
     pub async fn list_origin_clips(&self) -> Result<Vec<crate::OriginClip>, ApiError> {
         self.get_json("/v1/origin-clips").await
     }
@@ -232,12 +236,6 @@ impl ApiClient {
     /// Like [`Self::set_config`], but fails with status 409 if another request has committed the same configuration.
     pub async fn set_config_exclusively(&self, text: String) -> Result<u64, ApiError> {
         self.put_config("/v1/config?is_exclusive=true", text).await
-    }
-
-    /// Makes every delayed change of the configuration fail, and keeps a merge's deferred settings.
-    /// Fails with status 409 if a change has replaced `committed_text`.
-    pub async fn supersede_config_changes(&self, committed_text: String) -> Result<u64, ApiError> {
-        self.put_config("/v1/config?keeps_deferred_settings=true", committed_text).await
     }
 
     async fn put_config(&self, path: &str, text: String) -> Result<u64, ApiError> {

@@ -5,7 +5,6 @@
 //! one starts at the next replica, so a caller's own timeout cannot bind it to a replica without a majority.
 
 mod endpoints;
-mod origin_memory;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
@@ -226,10 +225,17 @@ impl Drop for Attempt<'_> {
 
 /// Also reads the body, so that the failover covers a replica that fails in the middle of its response.
 async fn send_and_buffer(request: RequestBuilder) -> Result<Response, ApiError> {
-    Ok(axum::http::Response::new(send_once(request).await?.bytes().await?).into())
+    let response = send_once(request).await?;
+    if response.headers().get(CONFIRMED_HEADER).is_some_and(|value| value == "false") {
+        tracing::warn!(
+            "the write is in effect, but unconfirmed: neither an origin's archive nor every replica has it yet, so a \
+             power failure or a restore can lose it; `xorcast status` names the servers to start"
+        );
+    }
+    Ok(axum::http::Response::new(response.bytes().await?).into())
 }
 
-async fn send_once(request: RequestBuilder) -> Result<Response, ApiError> {
+pub(crate) async fn send_once(request: RequestBuilder) -> Result<Response, ApiError> {
     let response = request.send().await?;
     let status = response.status();
     if status.is_success() {

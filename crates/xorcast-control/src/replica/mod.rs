@@ -261,7 +261,7 @@ impl Replica {
             }
             Some((phone, Command::RecordPlacement { sequence, .. })) => {
                 let message = match response {
-                    Response::Done => CoordinatorMessage::PlacementRecorded { sequence },
+                    Response::Done => CoordinatorMessage::PlacementRecorded { sequence, is_unconfirmed: false },
                     _ => CoordinatorMessage::PlacementRejected { sequence },
                 };
                 outputs.push(Output::Phone { phone, message });

@@ -25,13 +25,6 @@ impl VenueState {
         if self.config == *config { Ok(()) } else { Err(CommandError::StaleConfig { revision: self.config.revision }) }
     }
 
-    pub(super) fn merge_config(&mut self, base_revision: u64, config: &StoredConfig) -> Result<(), CommandError> {
-        match self.config.revision {
-            revision if revision == base_revision => self.set_config(config, true),
-            revision => Err(CommandError::StaleConfig { revision }),
-        }
-    }
-
     pub(super) fn replace_signatures(&mut self, manifests: &[(ContentId, Signed<Manifest>)]) {
         for (content, signed) in manifests {
             let manifest = self.catalog.versions.get_mut(content).map(|entry| &mut entry.version.manifest);

@@ -11,10 +11,10 @@ mod clock_steps;
 mod configuration;
 mod demand;
 mod expired_requests;
-mod frozen_layouts;
 mod issued_tokens;
 mod legacy;
 mod listing;
+mod lost_writes;
 mod match_history;
 mod operations;
 mod origins;
@@ -42,7 +42,6 @@ pub use legacy::LegacyState;
 pub use listing::CatalogSnapshot;
 use operations::Operations;
 use phones::PhoneTable;
-pub use restoration::LostChange;
 use restoration::Restoration;
 use serde::{Deserialize, Serialize};
 use staged_parts::StagedParts;
@@ -158,7 +157,6 @@ impl VenueState {
                 let first_content = self.catalog.next_content;
                 let versions = self.catalog.publish_clips(publications)?;
                 self.record_new_clips(first_content, &versions);
-                publications.iter().for_each(|clip| self.record_decision(&clip.clip_id));
                 return Ok(Response::Published(versions));
             }
             Command::UpdateClips(ref updates) => {
@@ -166,11 +164,9 @@ impl VenueState {
                     return Err(CommandError::MatchIsLive);
                 }
                 self.limit_retired_versions();
-                let versions = self.catalog.update_clips(updates)?;
-                self.remove_repeated_changes();
-                return Ok(Response::Published(versions));
+                return Ok(Response::Published(self.catalog.update_clips(updates)?));
             }
-            Command::TakeDown { ref clip_ids } => self.take_down_clips(clip_ids)?,
+            Command::TakeDown { ref clip_ids } => self.catalog.take_down_clips(clip_ids)?,
             Command::SetForecast(ref forecasts) => self.catalog.set_forecast(forecasts)?,
             Command::ImportSeats(ref seats) => self.seats = build_seat_map(seats)?,
             Command::RevokeToken { token_id, ref kept_token_ids, keeps_phone_tokens } => {
@@ -199,16 +195,13 @@ impl VenueState {
             Command::RecordArrivals(ref report) => self.arrivals.record_report(report),
             Command::CloseRequests(ref ids) => self.close_requests(ids),
             Command::Restore { restored_at, now } => self.record_restore(restored_at, now),
-            Command::BeginHistory { history_id, now } => self.begin_history(history_id, now),
-            Command::MergeOriginMemory { now, origin_index, ref revoked_token_ids, ref catalog } => {
-                self.merge_origin_memory(now, origin_index, revoked_token_ids, catalog)
+            Command::BeginHistory { history_id, lossy_history_id, now } => {
+                self.begin_history(history_id, lossy_history_id, now)
             }
-            Command::MergeTokens(ref tokens) => self.merge_tokens(tokens),
-            Command::RecordCaller { token_id, caller_id } => self.write_revisions.record_caller(token_id, caller_id),
-            Command::AdoptLayoutsWithoutAmounts(ref layouts) => {
-                self.adopt_layouts(layouts.iter().copied().map(Into::into))
+            Command::AddRevocations(ref token_ids) => {
+                let new_ids = Vec::from_iter(token_ids.iter().copied().filter(|&id| self.revoked_token_ids.insert(id)));
+                self.suspend_renewal_for(&new_ids);
             }
-            Command::AdoptLayouts(ref clips) => self.adopt_layouts(clips.iter().copied()),
             Command::ConfirmRestore => self.operations.is_restore_unconfirmed = false,
             Command::WhileIdle { ref command, pauses_admission } => {
                 return self.apply_while_idle(command, pauses_admission);
@@ -237,7 +230,6 @@ impl VenueState {
                 self.correct_times(now, deadline);
             }
             Command::SetConfig { ref config, needs_allocation } => self.set_config(config, needs_allocation)?,
-            Command::MergeConfig { base_revision, ref config } => self.merge_config(base_revision, config)?,
             Command::ReplaceSignatures(ref manifests) => self.replace_signatures(manifests),
             Command::ApiWrite { base_revision, ref conditions, ref command } => {
                 return self.apply_api_write(base_revision, conditions, command);
@@ -248,7 +240,6 @@ impl VenueState {
 
     fn set_phase(&mut self, phase: Phase, is_outside_match: bool) {
         self.write_revisions.set_closed_outside_match(is_outside_match && phase == Phase::Closed);
-        self.restoration.lost_changes.clear();
         self.min_admitted_deadline = Timestamp(0);
         self.first_reopening_at.take_if(|_| phase != Phase::Closed);
         if self.phase != Phase::Live {
@@ -293,16 +284,6 @@ impl VenueState {
                 Response::Admitted
             }
         }
-    }
-
-    /// A clip of which only origins have files, since a restore, can be taken down too.
-    fn take_down_clips(&mut self, clip_ids: &[String]) -> Result<(), CommandError> {
-        let is_only_retained =
-            |clip_id: &&String| self.has_retained_files(clip_id) && self.get_current_version(clip_id).is_none();
-        let listed_ids: Vec<_> = clip_ids.iter().filter(|clip_id| !is_only_retained(clip_id)).cloned().collect();
-        self.catalog.take_down_clips(&listed_ids)?;
-        clip_ids.iter().for_each(|clip_id| self.record_decision(clip_id));
-        Ok(())
     }
 
     fn record_changed_phone(&mut self, phone: PhoneId) {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use xorcast_api::{MAX_TOKEN_LIFETIME_S, RecordedToken, Revocation, StaffToken, TokenScope, get_phone_group_id};
+use xorcast_api::{MAX_TOKEN_LIFETIME_S, Revocation, StaffToken, TokenScope, get_phone_group_id};
 use xorcast_coding::VerifyingKey;
 use xorcast_proto::Timestamp;
 
@@ -14,7 +14,7 @@ use crate::{Command, CommandError, Response};
 pub(super) struct Operations {
     /// Servers are restarting with a configuration that is safe only while no request is open.
     pub(super) is_paused_for_rollout: bool,
-    /// The time of the last restore from a backup, or zero.
+    /// The time of the last restore, or zero.
     pub(super) restored_at: Timestamp,
     pub(super) is_restore_unconfirmed: bool,
     /// By ID, each with the public key that verifies it.
@@ -48,7 +48,7 @@ impl VenueState {
     /// fewer than one a second, so none reaches the restore's Unix time. The same holds for a history that can lack writes.
     pub fn get_min_config_revision(&self) -> u64 {
         let restored_at = self.operations.restored_at.max(self.restoration.skipped_at);
-        restored_at.max(self.restoration.get_history_start_time()).0 / 1_000_000
+        restored_at.max(self.restoration.history_started_at).0 / 1_000_000
     }
 
     pub fn count_requests_due_by(&self, deadline: Timestamp) -> usize {
@@ -73,51 +73,6 @@ impl VenueState {
         let mut tokens: Vec<_> = tokens.map(|(token, _)| token.clone()).collect();
         tokens.sort_by_key(|token| token.issued_at_unix_s);
         tokens
-    }
-
-    pub(super) fn list_recorded_tokens(&self) -> Vec<RecordedToken> {
-        self.operations.staff_tokens.values().cloned().map(|(token, signer)| RecordedToken { token, signer }).collect()
-    }
-
-    /// See [`Command::MergeTokens`]. Like a revocation, it keeps the caller, and the tokens that the returning origins
-    /// can be using. Stored logs can also mark a caller as its own issuer.
-    pub(super) fn merge_tokens(&mut self, tokens: &[RecordedToken]) {
-        let new_tokens = Vec::from_iter(
-            tokens.iter().map(|recorded| &recorded.token).filter(|token| !self.has_staff_token(token.token_id)),
-        );
-        let callers = self
-            .operations
-            .staff_tokens
-            .values()
-            .map(|(token, _)| token)
-            .filter(|token| token.token_id == token.issuer_token_id);
-        let origin_tokens = new_tokens.iter().copied().filter(|token| token.scope == TokenScope::Origin);
-        let mut kept_token_ids = Vec::from_iter(callers.chain(origin_tokens).map(|token| token.token_id));
-        tokens.iter().for_each(|recorded| self.operations.insert_token(&recorded.token, recorded.signer));
-        kept_token_ids.extend(self.list_kept_callers());
-        for token in new_tokens {
-            if self.revoked_token_ids.contains(&token.issuer_token_id) && !kept_token_ids.contains(&token.token_id) {
-                let keeps_phone_tokens = !self.revoked_token_ids.contains(&get_phone_group_id(token.issuer_token_id));
-                self.revoke_token_tree(token.token_id, &kept_token_ids, keeps_phone_tokens);
-            }
-        }
-    }
-
-    /// Lists the recorded callers that no recorded revocation covers. One covers the descendants of its token, except
-    /// its caller and that one's descendants.
-    fn list_kept_callers(&self) -> Vec<u64> {
-        let tokens = &self.operations.staff_tokens;
-        let mut revocations = Vec::from_iter(self.write_revisions.list_callers());
-        revocations.retain(|(token_id, _)| self.revoked_token_ids.contains(token_id));
-        let is_kept = |&id: &u64| {
-            let lineage = std::iter::successors(Some(id), |id| Some(tokens.get(id)?.0.issuer_token_id));
-            // Issuers can form a cycle.
-            let lineage = lineage.take(tokens.len() + 1);
-            revocations.iter().all(|&(token_id, caller_id)| {
-                lineage.clone().find(|&id| id == token_id || id == caller_id) != Some(token_id)
-            })
-        };
-        revocations.iter().map(|&(_, caller_id)| caller_id).filter(is_kept).collect()
     }
 
     pub(super) fn apply_while_idle(

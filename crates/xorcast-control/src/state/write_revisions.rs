@@ -27,11 +27,6 @@ enum Target {
     TokenRenewal,
     Clip(String),
     Config,
-    /// See [`Command::RecordCaller`]. No write conflicts with it.
-    Revocation {
-        token_id: u64,
-        caller_id: u64,
-    },
     /// Has an entry from a [`Command::ChangePhase`] from `placement` to `closed` until the next phase.
     ClosureOutsideMatch,
 }
@@ -44,18 +39,6 @@ impl WriteRevisions {
     pub(super) fn set_closed_outside_match(&mut self, is_closed: bool) {
         self.by_target.remove(&Target::ClosureOutsideMatch);
         self.by_target.extend(is_closed.then_some((Target::ClosureOutsideMatch, self.latest)));
-    }
-
-    pub(super) fn record_caller(&mut self, token_id: u64, caller_id: u64) {
-        self.by_target.entry(Target::Revocation { token_id, caller_id }).or_insert(self.latest);
-    }
-
-    /// Lists the `token_id` and the `caller_id` of each recorded revocation.
-    pub(super) fn list_callers(&self) -> impl Iterator<Item = (u64, u64)> {
-        self.by_target.keys().filter_map(|target| match *target {
-            Target::Revocation { token_id, caller_id } => Some((token_id, caller_id)),
-            _ => None,
-        })
     }
 
     pub(super) fn check_conflicts(&self, command: &Command, base_revision: u64) -> Result<(), CommandError> {
@@ -71,7 +54,6 @@ impl WriteRevisions {
             Target::Seats => "the seat map".to_owned(),
             Target::Config => "the configuration".to_owned(),
             Target::Clip(clip_id) => format!("clip {clip_id:?}"),
-            Target::Revocation { token_id, .. } => format!("token {token_id}"),
         }))
     }
 

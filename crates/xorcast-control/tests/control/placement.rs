@@ -19,7 +19,7 @@ fn list_holdings(state: &VenueState, phone: u64) -> Vec<Holding> {
 #[test]
 fn placement_is_acknowledged_only_after_its_commit() {
     let mut cluster = Cluster::start();
-    let acknowledgment = CoordinatorMessage::PlacementRecorded { sequence: 5 };
+    let acknowledgment = CoordinatorMessage::PlacementRecorded { sequence: 5, is_unconfirmed: false };
     cluster.is_log_available = false;
     cluster.send_message(0, 1, create_report(5, true, 7));
     cluster.advance_ms(5000);

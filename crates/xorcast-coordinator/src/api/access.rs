@@ -1,14 +1,13 @@
 //! The checks that precede a handler: the token, its scope, the replica's state and the token's revocation.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 use xorcast_api::Problem;
-use xorcast_control::{Command, WriteConditions};
+use xorcast_control::WriteConditions;
 use xorcast_net::{Claims, Scope, TokenError, authenticate_request_at, get_timestamp};
 use xorcast_proto::Timestamp;
 
@@ -16,10 +15,8 @@ use super::audit::run_audited_request;
 use super::body::receive_body;
 use super::error::HttpError;
 use super::handler::wait_for_commit;
-use super::restoration::require_origin_memories;
 use crate::context::Context;
-use crate::problems::{describe_awaited_origin, describe_unconfirmed_restore};
-use crate::restore::needs_origin_check;
+use crate::problems::describe_unconfirmed_restore;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Permission {
@@ -63,17 +60,10 @@ pub async fn check_access(
         let body = receive_body(&mut request, claims.id, || check_validity(&context, &claims)).await?;
         request.extensions_mut().insert(body);
     }
-    if consistency == Consistency::Linearizable && context.is_awaiting_origin.load(Ordering::Relaxed) {
-        end_origin_wait(&context, &claims).await?;
-    }
     if consistency != Consistency::Any {
         require_ready(&context)?;
     }
     if consistency == Consistency::Linearizable {
-        let restored_at = context.venue.read_state().get_unconfirmed_restore_time();
-        if !request.method().is_safe() && restored_at.is_some_and(|time| claims.is_recovery_since(time)) {
-            require_origin_memories(&context).await?;
-        }
         wait_for_commit(context.proposer.commit_barrier()).await?;
         // The barrier can have applied a revocation or a retirement. The commit fails after a later one.
         let config_revision = Some(context.venue.read_state().get_config().revision);
@@ -91,30 +81,7 @@ pub async fn check_access(
         Permission::ServeOrigin => false,
         _ => !request.method().is_safe(),
     };
-    Ok(if is_audited { run_audited_request(claims, request, next).await } else { next.run(request).await })
-}
-
-/// Replaces the wait for an origin with an unconfirmed restore, in which the operator can move the origins.
-/// Fails unless `claims` is a recovery token from after the replica's start, because a lost write can have revoked any other.
-async fn end_origin_wait(context: &Context, claims: &Claims) -> Result<(), HttpError> {
-    let restored_at = context.started_at;
-    if context.clock_state.borrow().is_wrong() {
-        return Err(create_clock_error());
-    } else if !claims.is_recovery_since(restored_at) {
-        let Problem { summary, remedy } = describe_awaited_origin();
-        return Err(HttpError::for_unavailable_service(format!("{summary}. {remedy}")));
-    }
-    // Another replica can have ended the wait.
-    wait_for_commit(context.proposer.commit_barrier()).await?;
-    if needs_origin_check(context) {
-        wait_for_commit(context.proposer.commit_command(&Command::Restore { restored_at, now: get_timestamp() }))
-            .await?;
-        tracing::warn!(
-            token_id = claims.id,
-            "a recovery token has ended the wait for an origin, which counts as a restore"
-        );
-    }
-    Ok(())
+    Ok(if is_audited { run_audited_request(context, claims, request, next).await } else { next.run(request).await })
 }
 
 /// Uses the committed keys, although the replica may not have restarted with them yet.

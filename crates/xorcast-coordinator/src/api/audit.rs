@@ -1,37 +1,57 @@
 //! The audit log: one line for each write and each backup, with the token that requested it and the values.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use axum::extract::Request;
-use axum::http::header;
+use axum::http::{HeaderValue, header};
 use axum::middleware::Next;
 use axum::response::Response;
-use xorcast_api::ClipDetails;
+use xorcast_api::{CONFIRMED_HEADER, ClipDetails};
 use xorcast_control::Command;
 use xorcast_net::Claims;
 
+use crate::confirmation::confirm_staff_write;
+use crate::context::Context;
+
 /// What a request changes or reads. A handler gets it as an extension.
 #[derive(Clone, Default)]
-pub struct AuditEntry(Arc<OnceLock<String>>);
+pub struct AuditEntry {
+    description: Arc<OnceLock<String>>,
+    has_written: Arc<AtomicBool>,
+}
 
 impl AuditEntry {
     /// The first description of a request is kept.
     pub fn describe_request(&self, description: String) {
-        drop(self.0.set(description));
+        drop(self.description.set(description));
+    }
+
+    /// Records that the request, or an earlier attempt of it, has changed the replicated state.
+    pub fn record_write(&self) {
+        self.has_written.store(true, Ordering::Relaxed);
     }
 }
 
 /// Runs the handler in a task of its own, so that a client that disconnects cannot keep its write out of the log.
-pub async fn run_audited_request(claims: Claims, mut request: Request, next: Next) -> Response {
+/// The response to a write waits for its confirmation.
+pub async fn run_audited_request(context: Arc<Context>, claims: Claims, mut request: Request, next: Next) -> Response {
     let (method, uri, entry) = (request.method().clone(), request.uri().clone(), AuditEntry::default());
     request.extensions_mut().insert(entry.clone());
     let task = tokio::spawn(async move {
-        let response = next.run(request).await;
+        let mut response = next.run(request).await;
+        let mut is_confirmed = None;
+        if response.status().is_success() && entry.has_written.load(Ordering::Relaxed) {
+            let value = *is_confirmed.insert(confirm_staff_write(&context).await);
+            response
+                .headers_mut()
+                .insert(CONFIRMED_HEADER, HeaderValue::from_static(if value { "true" } else { "false" }));
+        }
         // A change that is waiting has done nothing, and is repeated.
         if !response.headers().contains_key(header::RETRY_AFTER) {
-            let (status, details) = (response.status().as_u16(), entry.0.get().map(tracing::field::display));
+            let (status, details) = (response.status().as_u16(), entry.description.get().map(tracing::field::display));
             let message = if method.is_safe() { "API read" } else { "API write" };
-            tracing::info!(%method, path = uri.path(), status, token_id = claims.id, details, "{message}");
+            tracing::info!(%method, path = uri.path(), status, is_confirmed, token_id = claims.id, details, "{message}");
         }
         response
     });

@@ -14,7 +14,6 @@ use super::body::{BoundedList, MAX_LIST_LENGTH};
 use super::committer::Committer;
 use super::error::HttpError;
 use super::handler::{ContextState, JsonResult, query_state};
-use super::restoration::wait_for_origin_memory;
 use super::stored_files::require_stored_files;
 use super::validation::{check_posters, resolve_clip_ids, validate_files};
 use crate::context::Context;
@@ -75,7 +74,6 @@ pub async fn take_down_clips(
 ) -> JsonResult<()> {
     resolve_clip_ids(&context, clip_ids.iter_mut());
     committer.commit_command(Command::TakeDown { clip_ids }).await?;
-    wait_for_origin_memory(&context, None).await;
     Ok(Json(()))
 }
 
@@ -129,10 +127,6 @@ async fn commit_versions(
     let Response::Clips(clips) = committer.commit_command(command).await? else {
         unreachable!("the response to an API write of Publish or UpdateClips is Clips or Rejected");
     };
-    // The response to a staged part has no clips.
-    if !clips.is_empty() {
-        wait_for_origin_memory(context, None).await;
-    }
     Ok(Json(clips))
 }
 

@@ -65,13 +65,17 @@ impl FromRequestParts<Arc<Context>> for Committer {
         let body: ReceivedBody = parts.extensions.get().cloned().expect("check_access reads every write's body");
         let conditions = parts.extensions.get().cloned().expect("a route that commits is linearizable");
         let conditions = WriteConditions { write_id: body.write_id, ..conditions };
-        Ok(Self {
+        let committer = Self {
             context: context.clone(),
             base_revision: revision.load(Ordering::Relaxed),
             conditions,
             audit_entry,
             _body: body,
-        })
+        };
+        if committer.is_repeated() {
+            committer.audit_entry.record_write();
+        }
+        Ok(committer)
     }
 }
 
@@ -107,6 +111,7 @@ impl Committer {
     }
 
     async fn commit_write(&self, command: Command) -> Result<Response, HttpError> {
+        self.audit_entry.record_write();
         // A client repeats a write whose commit was slow. Another copy in the log would slow the cluster further.
         if let Command::ApiWrite { conditions, command, .. } = &command
             && let Some(result) = self.context.venue.read_state().find_repeated_result(conditions.write_id, command)

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use serde::Deserialize;
-use xorcast_api::{Phase, Problem};
+use xorcast_api::Phase;
 use xorcast_coding::VerifyingKey;
 use xorcast_control::{Command, CommandError, StoredConfig};
 use xorcast_net::{
@@ -24,11 +24,8 @@ use super::origins::{create_unobserved_error, list_unobserved_origins};
 use super::radios::find_untrusted_radio;
 use crate::admission_pause::build_refusal_command;
 use crate::context::Context;
-use crate::deferred_merge::may_have_deferred_settings;
-use crate::origin_memory::merge_returned_origins;
 use crate::origin_tokens::TOKEN_REMEDY;
-use crate::problems::describe_lost_retirement;
-use crate::restore::check_manifests;
+use crate::state_checks::check_manifests;
 
 /// A change that waits for open requests refuses new ones for this long, which covers the client's next attempt.
 const REFUSAL_DURATION: Duration = RESTART_TIMEOUT.saturating_mul(2);
@@ -42,7 +39,6 @@ pub async fn get_node_report(State(context): ContextState) -> Json<NodeReport> {
 }
 
 pub async fn get_config(State(context): ContextState) -> Result<String, HttpError> {
-    merge_returned_origins(&context).await;
     Ok(get_committed_config(&context)?.to_toml())
 }
 
@@ -51,9 +47,6 @@ pub struct ChangeQuery {
     /// The request fails if another has committed the same configuration.
     #[serde(default)]
     is_exclusive: bool,
-    /// An unchanged configuration only supersedes delayed requests, and does not confirm the settings of a merge.
-    #[serde(default)]
-    keeps_deferred_settings: bool,
 }
 
 /// The new revision must follow the committed one, so that of two concurrent changes only one succeeds.
@@ -66,25 +59,15 @@ pub async fn set_config(
 ) -> JsonResult<u64> {
     let (current, mut next) =
         (get_committed_config(&context)?, ClusterConfig::parse(&text).map_err(HttpError::for_invalid_input)?);
-    next.settings_revision = current.settings_revision;
     if committer.is_repeated() && (ClusterConfig { revision: current.revision, ..next.clone() }) == *current {
         return Ok(Json(current.revision));
-    } else if next == *current
-        && !query.is_exclusive
-        && !query.keeps_deferred_settings
-        && may_have_deferred_settings(&context, &current)
-    {
-        // The operator confirms the present settings, which only a new revision ranks above the deferred ones.
-        next.revision += 1;
     }
     let (is_successor, phase, min_revision) = {
         let state = context.venue.read_state();
         (next.revision == current.revision + 1, state.get_phase(), state.get_min_config_revision())
     };
     if next != *current {
-        // After a reset to `revision = 0`, `settings_revision` exceeds `revision`, and a change must outrank both.
-        next.revision = next.revision.max(min_revision).max(current.settings_revision.map_or(0, |source| source + 1));
-        next.settings_revision = current.select_settings_revision(&next);
+        next.revision = next.revision.max(min_revision);
     }
     if committer.is_repeated() {
         return Ok(Json(next.revision));
@@ -107,7 +90,6 @@ pub async fn set_config(
 
     committer.conditions.phase = Some(phase);
     let survey = fetch_stable_survey(&current).await?;
-    check_lost_retirement(&survey, &next)?;
     let needs_idle_cluster = match survey.plan_config_change(&current, &next, phase == Phase::Live) {
         ChangeCondition::None => false,
         ChangeCondition::NoOpenRequest => true,
@@ -156,16 +138,6 @@ fn get_committed_config(context: &Context) -> Result<Arc<ClusterConfig>, HttpErr
 
 fn is_key_trusted(key: VerifyingKey, trusted: VerifyingKey) -> bool {
     key == trusted.without_previous_key() || Some(key) == trusted.get_previous_key()
-}
-
-/// Fails if `config` trusts keys that an origin knows as retired, as it can after a restore.
-pub fn check_lost_retirement(survey: &ClusterSurvey, config: &ClusterConfig) -> Result<(), HttpError> {
-    let mut origin_trusts = survey.origins.list_samples().map(|(_, sample)| &sample.config.trust);
-    if config.trust.is_retirement_partial() || origin_trusts.any(|trust| trust.has_retired_key_of(&config.trust)) {
-        let Problem { summary, remedy } = describe_lost_retirement();
-        return Err(HttpError::new(StatusCode::CONFLICT, format!("{summary}. {remedy}")));
-    }
-    Ok(())
 }
 
 /// A running server that has not answered can have the keys that a change drops.

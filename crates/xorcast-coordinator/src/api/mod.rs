@@ -1,6 +1,7 @@
 //! The HTTP API. docs/http-api.md describes each endpoint.
 
 mod access;
+mod archive;
 mod audit;
 mod body;
 mod catalog;
@@ -12,9 +13,8 @@ mod exposition;
 mod handler;
 mod operations;
 mod origins;
-pub mod radios;
+mod radios;
 mod requests;
-mod restoration;
 mod status;
 mod stored_files;
 mod tokens;
@@ -36,6 +36,8 @@ use self::committer::{BaseRevision, advance_base_revision};
 use crate::context::Context;
 
 pub async fn serve_api(context: Arc<Context>, listener: HttpsListener) -> io::Result<Infallible> {
+    // An earlier state would accept revoked tokens.
+    context.raft.wait_until_loaded().await;
     let listener = listener.with_revisions(context.venue.write_revision.subscribe());
     tokio::select! {
         () = serve_http(listener, build_router(context.clone()), BaseRevision::new, std::future::pending()) => {}
@@ -94,7 +96,8 @@ fn build_router(context: Arc<Context>) -> Router {
         ("/v1/origin-policy", get(status::get_origin_policy), View, CaughtUp),
         ("/v1/origin-clips", get(origins::list_origin_clips), View, Linearizable),
         ("/v1/origin-reports", post(origins::record_origin_report), ServeOrigin, CaughtUp),
-        (xorcast_api::CATALOG_RECORD_PATH, post(restoration::get_catalog_record), ServeOrigin, Any),
+        (xorcast_api::LOG_PATH, post(archive::answer_pull), ServeOrigin, Any),
+        (xorcast_api::ORIGIN_REVOCATIONS_PATH, post(archive::add_revocations), ServeOrigin, Linearizable),
         ("/v1/origin-lease", post(status::vote_on_origin_lease), ServeOrigin, Any),
     ];
     let mut router = Router::new().route("/healthz", get("ok\n")).route("/readyz", get(status::check_readiness));

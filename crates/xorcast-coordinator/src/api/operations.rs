@@ -12,9 +12,8 @@ use xorcast_proto::CellId;
 
 use super::audit::AuditEntry;
 use super::committer::Committer;
-use super::configuration::check_lost_retirement;
 use super::error::HttpError;
-use super::handler::{ContextState, JsonResult, fetch_survey, query_state};
+use super::handler::{ContextState, JsonResult, query_state};
 
 const MAX_SEAT_COUNT: usize = 500_000;
 const MAX_SEAT_BYTES: usize = 100;
@@ -26,8 +25,6 @@ pub async fn set_phase(State(context): ContextState, committer: Committer, Json(
         (state.get_phase(), state.get_unconfirmed_restore_time())
     };
     if restored_at.is_some() {
-        let config = context.get_committed_config().map_err(HttpError::for_unavailable_service)?;
-        check_lost_retirement(&fetch_survey(&config).await?, &config)?;
         committer.audit_entry.describe_request(format!("confirm the restore and set the phase to {}", phase.as_str()));
     }
     // The placement makes phones evict pieces, and lets fills take the origins' capacity.

@@ -1,7 +1,5 @@
 //! The radios' polls, and the certificates that those report.
 
-use std::net::IpAddr;
-
 use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{ConnectInfo, Query, State};
@@ -38,26 +36,4 @@ pub async fn find_untrusted_radio(context: &Context, config: &ClusterConfig, tru
         }
     };
     tokio::time::timeout(RadioReport::TIMEOUT, receive_untrusted_report).await.ok()
-}
-
-/// Returns whether a radio polls from a host that has a radio in `other`, but none in `current`.
-pub async fn has_radio_on_new_host(context: &Context, current: &ClusterConfig, other: &ClusterConfig) -> bool {
-    let mut hosts = Vec::from_iter(other.radios.iter().map(|radio| &radio.address.host));
-    hosts.retain(|&host| current.radios.iter().all(|radio| radio.address.host != *host));
-    let mut reports = context.monitor.radio_reports.0.subscribe();
-    let receive_poll = async {
-        loop {
-            let Ok((source, _)) = reports.recv().await else { continue };
-            for host in &hosts {
-                if is_address_of_host(source, host).await {
-                    return;
-                }
-            }
-        }
-    };
-    tokio::time::timeout(RadioReport::TIMEOUT, receive_poll).await.is_ok()
-}
-
-async fn is_address_of_host(source: IpAddr, host: &str) -> bool {
-    tokio::net::lookup_host((host, 0)).await.is_ok_and(|mut addresses| addresses.any(|address| address.ip() == source))
 }

@@ -74,6 +74,9 @@ pub fn build_status(context: &Context) -> Status {
         server_version,
         origin_versions: list_origin_versions(context),
         is_clock_wrong: context.clock_state.borrow().is_wrong(),
+        archive_lags: (context.raft.list_archive_positions().into_iter())
+            .map(|index| index.map(|index| raft.applied_log_index.saturating_sub(index)))
+            .collect(),
         is_commit_stalled: context.is_commit_stalled.load(Ordering::Relaxed),
         abandoned_request_count: abandoned_waits.count_durations(),
         abandoned_waits_s: median_wait_s.zip(tail_wait_s).map(Into::into),

@@ -19,8 +19,6 @@ use super::committer::Committer;
 use super::error::HttpError;
 use super::handler::{ContextState, JsonResult, fetch_survey, wait_for_commit};
 use super::origins::{create_unobserved_error, list_unobserved_origins};
-use super::restoration::wait_for_origin_memory;
-use crate::context::Context;
 use crate::origin_tokens::TOKEN_REMEDY;
 
 #[derive(Deserialize)]
@@ -86,7 +84,6 @@ pub async fn issue_token(
         let token = StaffToken { token_id, scope, issuer_token_id: caller.id, issued_at_unix_s, expires_at_unix_s };
         let signer = context.secrets.token_key.verifying_key().to_bytes();
         committer.commit_command(Command::RecordToken { token, signer }).await?;
-        wait_for_origin_memory(&context, None).await;
     }
     let token = Token::issue(claims, &context.secrets.token_key).as_str().to_owned();
     Ok(Json(IssuedToken { token, token_id, expires_at_unix_s, ticket_cell }))
@@ -105,15 +102,6 @@ pub async fn resume_renewal(State(context): ContextState, committer: Committer) 
 pub async fn list_tokens(State(context): ContextState) -> JsonResult<Vec<StaffToken>> {
     let token_key = context.get_latest_config().trust.token_key;
     Ok(Json(context.venue.read_state().list_valid_tokens(to_unix_seconds(get_timestamp()), &token_key)))
-}
-
-/// A returning origin can show that the caller descends from `token_id`, which must not revoke it then.
-async fn record_caller(context: &Context, token_id: u64, caller_id: u64) -> Result<(), HttpError> {
-    let origin_count = context.get_latest_config().origins.len() as u8;
-    if (0..origin_count).any(|index| context.venue.read_state().get_unmerged_restore_time(index).is_some()) {
-        wait_for_commit(context.proposer.commit_command(&Command::RecordCaller { token_id, caller_id })).await?;
-    }
-    Ok(())
 }
 
 pub async fn revoke_token(
@@ -138,7 +126,6 @@ pub async fn revoke_token(
         let reason = format!("cannot revoke token {token_id} while origin {index} uses it; put {TOKEN_REMEDY}");
         return Err(HttpError::new(StatusCode::CONFLICT, reason));
     }
-    record_caller(&context, token_id, caller.id).await?;
     let kept_token_ids = origin_tokens.iter().map(|&(_, origin_token_id)| origin_token_id).chain([caller.id]).collect();
     let Response::Revoked(revocation) = committer
         .commit_command(Command::RevokeToken { token_id, kept_token_ids, keeps_phone_tokens: keep_phone_tokens })
@@ -151,6 +138,5 @@ pub async fn revoke_token(
     committer
         .audit_entry
         .describe_request(format!("revoke token {token_id} and the tokens it issued: {issued_ids:?}{exception}"));
-    wait_for_origin_memory(&context, Some(token_id)).await;
     Ok(Json(revocation))
 }

@@ -4,6 +4,7 @@ mod access;
 mod cluster;
 mod copies;
 mod delivery;
+mod discarded_log;
 mod downloads;
 mod free_responses;
 mod handover;

@@ -77,6 +77,8 @@ pub enum PlacementOutput {
     Retire(Vec<Range<ContentId>>),
     /// A majority has recorded `holdings`. With `is_full`, the record holds nothing else.
     Recorded {
+        /// An origin's archive or every replica has the report too.
+        is_confirmed: bool,
         role: Role,
         sequence: u64,
         is_full: bool,
@@ -124,7 +126,8 @@ pub struct Placement {
     /// would then hide that the record is old, so the next report is a full one.
     was_offline: bool,
     /// An answered report that the driver has not yet been told of.
-    recorded_report: Option<PhoneMessage>,
+    /// With whether it is confirmed.
+    recorded_report: Option<(PhoneMessage, bool)>,
     enrol_at: Option<Timestamp>,
     /// An assignment takes effect between downloads.
     next_assignment: Option<Box<Assignment>>,
@@ -279,9 +282,11 @@ impl Placement {
                     self.schedule_enrolment(now, MAX_ENROLMENT_DELAY);
                 }
             }
-            CoordinatorMessage::PlacementRecorded { sequence } if self.exchange.is_reporting(sequence) => {
+            CoordinatorMessage::PlacementRecorded { sequence, is_unconfirmed }
+                if self.exchange.is_reporting(sequence) =>
+            {
                 self.recorded_sequence = sequence;
-                self.recorded_report = self.exchange.take_request();
+                self.recorded_report = self.exchange.take_request().map(|report| (report, !is_unconfirmed));
             }
             CoordinatorMessage::PlacementRejected { sequence } if self.exchange.is_reporting(sequence) => {
                 self.exchange.take_request();
@@ -391,10 +396,10 @@ impl Placement {
     }
 
     pub fn poll_outputs(&mut self, now: Timestamp, outputs: &mut Vec<PlacementOutput>) {
-        if let (Some(PhoneMessage::ReportPlacement { sequence, is_full, holdings }), Some(role)) =
+        if let (Some((PhoneMessage::ReportPlacement { sequence, is_full, holdings }, is_confirmed)), Some(role)) =
             (self.recorded_report.take(), self.role)
         {
-            outputs.push(PlacementOutput::Recorded { role, sequence, is_full, holdings });
+            outputs.push(PlacementOutput::Recorded { role, sequence, is_full, holdings, is_confirmed });
         }
         outputs.extend(self.retired.take_output());
         if !self.is_downloading && std::mem::take(&mut self.is_fraction_lowered) {

@@ -253,8 +253,8 @@ async fn write_events(
         tokio::select! {
             // A record precedes the progress that it completes.
             biased;
-            Some(PlacementRecord { role, sequence, is_full, holdings }) = placement_records.recv() => {
-                events.push(Event::PlacementRecorded { role, sequence, is_full, holdings });
+            Some(PlacementRecord { role, sequence, is_full, holdings, is_confirmed }) = placement_records.recv() => {
+                events.push(Event::PlacementRecorded { role, sequence, is_full, holdings, is_confirmed });
             }
             event = queued_events.recv() => {
                 let Some(event) = event else { return Ok(()) };

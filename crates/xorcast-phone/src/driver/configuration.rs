@@ -63,12 +63,9 @@ impl Driver {
     /// The update is in effect before the connection's next message is read.
     pub(super) fn handle_config_update(&self, update: ConfigUpdate) -> Result<(), ConfigError> {
         let renewed_token = update.renewed_token.as_deref().map(Token::from);
-        let cluster = &self.get_credentials().cluster;
-        if let Some(radios) = cluster.find_restored_radios(&update.config) {
-            self.restored_radios.send_replace((cluster.revision, radios));
-        }
+        let offered = ClusterConfig::parse_for_phone(&update.config)?;
         self.replace_credentials(
-            |current| current.apply_offer(&update.config),
+            |current| Ok(if current.is_superseded_by(&offered) { offered } else { current.clone() }),
             |cluster, token| select_token(cluster, token, renewed_token),
         )
     }

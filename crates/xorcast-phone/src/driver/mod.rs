@@ -74,8 +74,6 @@ pub(crate) struct Driver {
     silent_failures: Notify,
     clock_polled_at: Mutex<Timestamp>,
     credentials: watch::Sender<Arc<Credentials>>,
-    /// A revision of the phone that a restore has lost, and the restored cluster's radios. Each connection repeats them.
-    restored_radios: watch::Sender<(u64, Vec<xorcast_net::RadioConfig>)>,
     /// The token that the app has last supplied. `credentials` can have its renewal.
     app_token: Mutex<xorcast_net::Token>,
     runtime: tokio::runtime::Handle,
@@ -150,7 +148,6 @@ impl Driver {
             resumptions: watch::Sender::default(),
             silent_failures: Notify::new(),
             clock_polled_at: Mutex::new(xorcast_net::get_timestamp()),
-            restored_radios: watch::Sender::default(),
             credentials: watch::Sender::new(credentials.clone()),
             app_token,
             runtime: tokio::runtime::Handle::current(),

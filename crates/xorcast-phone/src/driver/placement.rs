@@ -131,8 +131,8 @@ impl Driver {
                 PlacementOutput::Retire(ranges) => {
                     self.update_delivery(|delivery, _, outputs| delivery.set_retired_contents(&ranges, outputs));
                 }
-                PlacementOutput::Recorded { role, sequence, is_full, holdings } => {
-                    let record = PlacementRecord { role, sequence, is_full, holdings };
+                PlacementOutput::Recorded { role, sequence, is_full, holdings, is_confirmed } => {
+                    let record = PlacementRecord { role, sequence, is_full, holdings, is_confirmed };
                     _ = state.records.as_ref().map(|records| records.send(record));
                 }
             }

@@ -29,15 +29,7 @@ impl Driver {
         Ok(match options.radio {
             RadioBackEnd::None => None,
             RadioBackEnd::Bus => {
-                let (credentials, restored_radios) = (self.credentials.subscribe(), self.restored_radios.subscribe());
-                let find_fallback = move |cell: xorcast_proto::CellId| {
-                    // A revision with the same radios does not reopen the radio.
-                    let revision = credentials.borrow().cluster.revision;
-                    let (lost_revision, radios) = &*restored_radios.borrow();
-                    radios.iter().find(|radio| *lost_revision == revision && radio.cells.contains(&cell.0)).cloned()
-                };
-                let radio = Radio::connect_with_fallback(cluster, token.clone(), options.ticket_cell, find_fallback);
-                Some(radio.map_err(io::Error::other)?)
+                Some(Radio::connect_to_bus(cluster, token.clone(), options.ticket_cell).map_err(io::Error::other)?)
             }
             RadioBackEnd::Multicast { group, interface } => {
                 let config = MulticastConfig { phone, group, interface, mbit_s: cluster.venue.bus_mbit_s };

@@ -108,7 +108,11 @@ impl PlacementDriver {
                         ..
                     } => {
                         reports.push(Command::RecordPlacement { phone: phone.id, sequence, is_full, holdings });
-                        driver.machine.handle_message(now, replica, CoordinatorMessage::PlacementRecorded { sequence });
+                        driver.machine.handle_message(
+                            now,
+                            replica,
+                            CoordinatorMessage::PlacementRecorded { sequence, is_unconfirmed: false },
+                        );
                     }
                     PlacementOutput::Send { message, .. } => {
                         let PhoneMessage::Enrol { options, .. } = message else {

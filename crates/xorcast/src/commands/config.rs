@@ -79,9 +79,7 @@ pub fn run(Arguments { api, wait, action }: Arguments) -> anyhow::Result<()> {
             Action::Apply => {
                 let (revision, expected) = (change.local.revision, config.revision);
                 // An interruption after the commit leaves the file with its old revision.
-                let settings_revision = config.settings_revision;
-                let is_committed =
-                    ClusterConfig { revision: expected, settings_revision, ..change.local.clone() } == config;
+                let is_committed = ClusterConfig { revision: expected, ..change.local.clone() } == config;
                 ensure!(
                     revision >= expected || is_committed,
                     "the file has revision {revision}, and the cluster {expected}; run `xorcast config pull`, and edit it again"

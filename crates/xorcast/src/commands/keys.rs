@@ -54,14 +54,13 @@ pub fn run(Arguments { api, wait, action }: Arguments) -> anyhow::Result<()> {
     }
     let _lock = lock_directory(&api.config)?;
     block_on(async {
-        let mut change = load_change(&api, &wait).await?;
+        let change = load_change(&api, &wait).await?;
         change.check_unedited()?;
         if matches!(action, Action::Rotate { .. }) {
             discard_abandoned_keys(&change, &api.config).await?;
         } else {
             PendingKeys::new(&api.config).install_if_trusted(&change.committed.trust)?;
         }
-        change.is_key_change = true;
         let (config, text) = match action {
             Action::Reissue => reissue_certificates(&change, &api.config)?,
             Action::Rotate { discard_new_keys } => rotate_keys(&change, &api.config, discard_new_keys).await?,
@@ -118,7 +117,7 @@ async fn discard_abandoned_keys(change: &ConfigChange<'_>, config_path: &Path) -
         && !pending_keys.is_recent()?
     {
         // An unchanged write supersedes a delayed request with these keys, and fails if that has committed.
-        change.client.supersede_config_changes(change.committed.to_toml()).await?;
+        change.client.set_config(change.committed.to_toml()).await?;
         pending_keys.remove_directory()?;
     }
     Ok(())

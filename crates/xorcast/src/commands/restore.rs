@@ -2,30 +2,85 @@
 
 use std::path::PathBuf;
 
-use anyhow::Context;
-use xorcast_net::{CONFIG_FILE, ClusterConfig};
+use anyhow::{Context, ensure};
+use xorcast_coordinator::{RestoreOptions, RestorePlan};
+use xorcast_net::{CONFIG_FILE, ClusterConfig, CoordinatorSecrets, SecretFile};
 
 use crate::api_command::block_on;
+use crate::config_change::{back_up_config_file, save_public_files};
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A file that `xorcast backup` wrote.
-    file: PathBuf,
-    /// The replica's data directory. It must be empty or absent, or have only the partial file of an interrupted restore.
-    #[arg(long, value_name = "DIRECTORY")]
-    data_directory: PathBuf,
-    /// The cluster configuration.
+    /// A file that `xorcast backup` wrote. Without it, the longest archive of the origins is restored.
+    file: Option<PathBuf>,
+    /// One replica's data directory. It must be empty or absent, or have only the partial file of an interrupted restore.
+    #[arg(long, value_name = "DIRECTORY", required_unless_present = "dry_run")]
+    data_directory: Option<PathBuf>,
+    /// Read the archive of the stopped origin INDEX from PATH: its data directory, or a file that `xorcast status` names.
+    /// Repeatable.
+    #[arg(long = "archive", value_name = "INDEX=PATH", value_parser = parse_archive)]
+    archives: Vec<(usize, PathBuf)>,
+    /// Restore although an archive cannot be read, or has writes that the restore discards.
+    #[arg(long)]
+    accept_data_loss: bool,
+    /// Print what would be restored and lost, and write nothing.
+    #[arg(long)]
+    dry_run: bool,
+    /// The cluster configuration. It is replaced if the restored cluster has a later revision.
     #[arg(long, value_name = "FILE", default_value = CONFIG_FILE)]
     config: PathBuf,
+    /// The coordinators' secrets, with which the origins are asked [default: secrets/coordinator.toml beside the configuration]
+    #[arg(long, value_name = "FILE")]
+    secrets: Option<PathBuf>,
 }
 
-pub fn run(Arguments { file, data_directory, config }: Arguments) -> anyhow::Result<()> {
-    let config = ClusterConfig::load(&config)?;
-    let restoration =
-        async { xorcast_coordinator::restore_backup(std::fs::read(&file)?, &config, &data_directory).await };
-    block_on(restoration)?.with_context(|| format!("cannot restore {}", file.display()))?;
-    println!("Restored {} to {}.", file.display(), data_directory.display());
-    println!("Start this replica, and start the others with empty data directories.");
+fn parse_archive(text: &str) -> Result<(usize, PathBuf), String> {
+    let (index, path) = text.split_once('=').ok_or("expected INDEX=PATH, such as 0=/var/lib/xorcast-origin-0")?;
+    let index: u8 = index.parse().map_err(|_| format!("the origin index is {index:?}; expected 0 to 255"))?;
+    let path = PathBuf::from(path);
+    Ok((index.into(), if path.is_dir() { xorcast_origin::get_archive_path(&path) } else { path }))
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { file, data_directory, archives, accept_data_loss, dry_run, config: config_path, secrets } =
+        arguments;
+    let config = ClusterConfig::load(&config_path)?;
+    let secrets_path = secrets.unwrap_or_else(|| SecretFile::Coordinator.get_path(&config_path));
+    let secrets = CoordinatorSecrets::load(&secrets_path, &config)?;
+    let read_backup = |path: &PathBuf| std::fs::read(path).with_context(|| format!("cannot read {}", path.display()));
+    let backup = file.as_ref().map(read_backup).transpose()?;
+    let options =
+        RestoreOptions { config: config.clone(), secrets, backup, archive_paths: archives.into_iter().collect() };
+    let source = file.as_ref().map_or("the cluster".into(), |path| path.display().to_string());
+    let plan = block_on(RestorePlan::create(options))?.with_context(|| format!("cannot restore {source}"))?;
+
+    plan.summary.iter().for_each(|line| println!("{line}"));
+    match &plan.losses[..] {
+        [] => println!("No archived write is lost."),
+        losses => println!("The restore loses:\n- {}", losses.join("\n- ")),
+    }
+    let Some(data_directory) = data_directory.filter(|_| !dry_run) else { return Ok(()) };
+    plan.check_target(&data_directory)?;
+    ensure!(
+        plan.losses.is_empty() || accept_data_loss,
+        "nothing has been restored, because that would lose writes. Use the current cluster.toml, and start every origin \
+         or name its data directory with --archive{}, or pass --accept-data-loss",
+        if file.is_some() { ", and name no backup" } else { "" }
+    );
+    let (revision, has_new_config) = (plan.config.revision, plan.config != config);
+    if has_new_config {
+        if !config.list_changes(&plan.config).is_empty() {
+            back_up_config_file(&config_path, config.revision)?;
+        }
+        save_public_files(&plan.config, &config_path)?;
+        println!("Wrote revision {revision} to {}.", config_path.display());
+    }
+    plan.write_directory(&data_directory).with_context(|| format!("cannot restore {source}"))?;
+    println!("Restored to {}.", data_directory.display());
+    println!(
+        "Copy {} to every other replica, and start all; the others need empty data directories.",
+        config_path.display()
+    );
     println!("The cluster then serves nobody until you confirm the restore; `xorcast status` shows how.");
     Ok(())
 }

@@ -127,10 +127,16 @@ fn format_summary(status: &Status) -> String {
     let format_waits =
         |[median_s, tail_s]: [f64; 2]| format!(", after waiting {median_s:.2} s (p50), {tail_s:.2} s (p99)");
     let abandoned_waits = status.abandoned_waits_s.map(format_waits).unwrap_or_default();
+    let format_lag = |(index, lag): (usize, &Option<u64>)| match lag {
+        Some(lag) => format!("{lag} log entries at origin {index}"),
+        None => format!("unknown at origin {index}"),
+    };
+    let lags = Vec::from_iter(status.archive_lags.iter().enumerate().map(format_lag)).join(", ");
     format!(
         "Phase:            {phase}\n\
          Peering:          {peering}\n\
          Origins:          {alive_count} of {origin_count} running\n\
+         Archive lag:      {lags}\n\
          Clips:            {clip_count}\n\
          Enrolled phones:  {enrolled_phone_count}\n\
          Open requests:    {open_request_count}\n\

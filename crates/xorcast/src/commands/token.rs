@@ -53,8 +53,8 @@ enum Action {
     },
     /// Revoke a token and the tokens that it has issued, and close the connections that use them.
     ///
-    /// Phone tokens from before release 0.4.0, and other tokens from before 0.3.0 or that a restore has not
-    /// recovered, have no recorded issuer. Revoke each by its own ID, or rotate and retire the keys.
+    /// Phone tokens from before release 0.4.0, and other tokens from before 0.3.0 or that a restore has
+    /// dropped, have no recorded issuer. Revoke each by its own ID, or rotate and retire the keys.
     Revoke {
         /// The ID that `token issue` printed.
         #[arg(required_unless_present = "file", conflicts_with = "file")]

@@ -92,9 +92,20 @@ impl ScriptedPhone {
 
     /// Returns when the report is acknowledged.
     pub async fn report_placement(&mut self, sequence: u64, holdings: Vec<Holding>) -> Result<()> {
+        self.confirm_placement(sequence, holdings).await.map(drop)
+    }
+
+    /// Returns whether the acknowledgment confirms the report.
+    pub async fn confirm_placement(&mut self, sequence: u64, holdings: Vec<Holding>) -> Result<bool> {
         self.writer.send(&PhoneMessage::ReportPlacement { sequence, is_full: false, holdings }).await?;
-        while self.receive_message().await? != (CoordinatorMessage::PlacementRecorded { sequence }) {}
-        Ok(())
+        loop {
+            if let CoordinatorMessage::PlacementRecorded { sequence: actual, is_unconfirmed } =
+                self.receive_message().await?
+                && actual == sequence
+            {
+                return Ok(!is_unconfirmed);
+            }
+        }
     }
 
     pub async fn receive_message(&mut self) -> Result<CoordinatorMessage> {

@@ -17,6 +17,7 @@ fn transcode_value<T: DeserializeOwned>(value: impl Serialize) -> T {
 pub fn convert_state(mut state: version4::State) -> VenueState {
     // An allocation that the download limit has kept from its optimum is replaced like a top-up.
     state.allocation.update.is_top_up |= state.allocation.update.allocation.unallocated_millionths > 0;
+    state.write_revisions.by_target.retain(|target, _| !matches!(target, version4::Target::Revocation { .. }));
     let mut converted = VenueState {
         command_level: Default::default(),
         issued_tokens: Default::default(),

@@ -1,6 +1,7 @@
 //! Changes of the configuration and of the keys in a running cluster, wrong clocks, and servers that disagree.
 
 mod access;
+mod archives;
 mod attendance;
 #[cfg(target_os = "linux")]
 mod blocked_replica;

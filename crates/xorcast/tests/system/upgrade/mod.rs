@@ -87,6 +87,10 @@ async fn check_restart(release: &str, release_script: &str) {
         watch_clip 2 preview
         call_api $origin_url/metrics | grep -x 'xorcast_origin_free_fill_bytes_total 0'
 
+        # The origin's archive replaces its record of the catalog.
+        until xorcast status | grep 'Archive lag: *0 '; do sleep 0.2; done
+        while [[ -e origin-0/catalog-record.json ]]; do sleep 0.2; done
+
         # The migrated logs open again, and an empty replica copies one.
         kill ${replica_pids[@]}; wait ${replica_pids[@]}
         rm -r coordinator-2

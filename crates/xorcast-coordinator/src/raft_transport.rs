@@ -1,0 +1,125 @@
+//! Carries Raft's requests between replicas. A connection carries one request at a time.
+
+use std::convert::Infallible;
+use std::io;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use minicbor::{Decode, Encode};
+use tokio::sync::Notify;
+use xorcast_net::{MessageReader, MessageWriter};
+use xorcast_proto::ReplicaIndex;
+use xorcast_proto::cbor::byte_string;
+use xorcast_raft::{PeerRequest, PeerTransport, RaftNode};
+
+use crate::peers::{Channel, Connection, IDLE_TIMEOUT, Peers};
+use crate::venue::SharedVenue;
+
+/// The interval of [`Reply::Receiving`], while bytes of a request arrive.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Encode, Decode)]
+struct Request(#[cbor(n(0), with = "byte_string")] Bytes);
+
+#[derive(Encode, Decode)]
+enum Reply {
+    /// More of the request has arrived. This restarts the sender's timeout.
+    #[n(0)]
+    Receiving,
+    #[n(1)]
+    Response(#[cbor(n(0), with = "byte_string")] Bytes),
+}
+
+impl PeerTransport for Peers {
+    fn count_replicas(&self) -> usize {
+        Peers::count_replicas(self)
+    }
+
+    /// Unless it is cancellable, the exchange runs in its own task, so abandoning it does not cost a new TLS handshake.
+    fn send_request(&self, target: ReplicaIndex, request: PeerRequest) -> BoxFuture<'_, io::Result<Bytes>> {
+        let is_cancellable = request.is_cancellable;
+        let exchange = send_with_timeout(self.clone(), target, request);
+        if is_cancellable { Box::pin(exchange) } else { Box::pin(async { tokio::spawn(exchange).await? }) }
+    }
+}
+
+async fn send_with_timeout(peers: Peers, target: ReplicaIndex, request: PeerRequest) -> io::Result<Bytes> {
+    let (progress, timeout, request) = (Notify::new(), request.timeout, Request(request.bytes));
+    let wait_for_stall = async {
+        loop {
+            if let Err(elapsed) = tokio::time::timeout(timeout, progress.notified()).await {
+                return elapsed;
+            }
+        }
+    };
+    let result = tokio::select! {
+        biased;
+        error = peers.wait_until_moved(target) => return Err(error),
+        result = send_with_retry(&peers, target, &request, &progress) => Ok(result),
+        elapsed = wait_for_stall => Err(elapsed),
+    };
+    result.inspect_err(|_| peers.lock_idle_connections(target).clear())?
+}
+
+/// Every request is idempotent, so it can be repeated if the replica has closed the pooled connection.
+async fn send_with_retry(
+    peers: &Peers,
+    target: ReplicaIndex,
+    request: &Request,
+    progress: &Notify,
+) -> io::Result<Bytes> {
+    let exchange_messages = async |(mut reader, mut writer): Connection| {
+        writer.enqueue(request);
+        let receive_response = async {
+            loop {
+                match reader.receive().await.map_err(io::Error::other)? {
+                    Reply::Receiving => progress.notify_one(),
+                    Reply::Response(response) => return Ok(response),
+                }
+            }
+        };
+        let ((), response) = tokio::try_join!(writer.flush(), receive_response)?;
+        peers.lock_idle_connections(target).push((reader, writer));
+        Ok(response)
+    };
+    let idle_connection = peers.lock_idle_connections(target).pop();
+    if let Some(connection) = idle_connection {
+        match exchange_messages(connection).await {
+            Err(_) => peers.lock_idle_connections(target).clear(),
+            response => return response,
+        }
+    }
+    let connection = peers.connect(target, Channel::Raft).await?;
+    progress.notify_one();
+    exchange_messages(connection).await
+}
+
+/// Serves one connection until it fails.
+pub async fn serve_raft_connection(
+    node: &RaftNode<SharedVenue>,
+    source: ReplicaIndex,
+    (mut reader, mut writer): Connection,
+) -> io::Result<Infallible> {
+    loop {
+        let Request(request) = receive_request(&mut reader, &mut writer).await?;
+        let response = node.answer_request(source, request).await?;
+        writer.send(&Reply::Response(response)).await?;
+    }
+}
+
+/// Reports the progress of a slow transfer, which the sender cannot observe through the buffers of the path.
+async fn receive_request(reader: &mut MessageReader, writer: &mut MessageWriter) -> io::Result<Request> {
+    let mut interval_start: Option<Instant> = None;
+    loop {
+        if let Some(request) = reader.take_buffered().map_err(io::Error::other)? {
+            return Ok(request);
+        }
+        if interval_start.is_some_and(|start| start.elapsed() >= PROGRESS_INTERVAL) {
+            writer.send(&Reply::Receiving).await?;
+            interval_start = Some(Instant::now());
+        }
+        tokio::time::timeout(IDLE_TIMEOUT, reader.read_bytes()).await?.map_err(io::Error::other)?;
+        interval_start.get_or_insert_with(Instant::now);
+    }
+}

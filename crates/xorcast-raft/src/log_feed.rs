@@ -1,0 +1,107 @@
+//! Answers the archives' pulls. Only the leader sends data.
+//!
+//! An update always ends at an entry that the leader has committed in its own term. Every log whose last ID is at least
+//! that entry's then contains the entry, which does not hold for an entry that was committed through a later one.
+
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use openraft::async_runtime::WatchReceiver;
+use openraft::{RaftLogReader, RaftMetrics, ReadPolicy};
+use tokio::time::{Instant, sleep_until, timeout_at};
+use xorcast_archive::{ArchiveStatus, LogUpdate, PULL_HOLD_TIME, PullRequest, decode_record, encode_record};
+use xorcast_proto::wire::encode_message;
+
+use crate::lineage::Witness;
+use crate::node::RaftNode;
+use crate::obstacle::Obstacle;
+use crate::runtime::run_blocking;
+use crate::storage::{Mutation, Raft, encode_snapshot};
+use crate::types::{Application, LogId, TypeConfig, to_log_id, to_position};
+
+/// Limits the rate of an archive's syncs.
+const MIN_PULL_DURATION: Duration = Duration::from_millis(20);
+
+/// Returns the last applied entry, if this replica leads and has appended that entry itself.
+fn find_commit_point(metrics: &RaftMetrics<TypeConfig>) -> Option<LogId> {
+    metrics.last_applied.filter(|log_id| metrics.state.is_leader() && log_id.leader_id == metrics.vote.leader_id)
+}
+
+async fn wait_for_commit_point<A: Application>(raft: &Raft<A>, after: Option<LogId>) -> Option<()> {
+    raft.wait(None).metrics(|metrics| find_commit_point(metrics) > after, "a commit").await.ok().map(drop)
+}
+
+impl<A: Application> RaftNode<A> {
+    /// Answers an archive's encoded request, after at most [`PULL_HOLD_TIME`] unless there is something to send.
+    pub async fn answer_pull(&self, request: Bytes) -> io::Result<Bytes> {
+        let (received_at, PullRequest { origin_index, status }) = (Instant::now(), decode_record(&request)?);
+        let deadline = received_at + PULL_HOLD_TIME;
+        let raft = timeout_at(deadline, self.wait_for_update(origin_index.into(), &status)).await.ok().transpose()?;
+        sleep_until(received_at + MIN_PULL_DURATION).await;
+        let update = match raft.flatten() {
+            Some(raft) => self.build_update(raft, &status).await?,
+            None => None,
+        };
+        run_blocking(move || encode_record(&update)).await
+    }
+
+    /// Records or rejects the archive's position. Returns `Some` once the archive lacks committed entries.
+    async fn wait_for_update(&self, origin_index: usize, status: &ArchiveStatus) -> io::Result<Option<&Raft<A>>> {
+        let raft = self.wait_for_raft().await;
+        if wait_for_commit_point(raft, None).await.is_none() {
+            return Ok(None);
+        }
+        let generation = self.get_generation();
+        let position = status.get_position_in(&generation).map(to_log_id);
+        let is_in_log = || position.is_some_and(|log_id| self.history.lock().contains(log_id));
+        if !is_in_log() || status.timeline > self.get_timeline() {
+            // A deposed leader must neither report a conflict nor fill an empty archive, which has lost its timeline.
+            if raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_err() {
+                return Ok(None);
+            } else if position.is_some() && status.timeline > self.get_timeline() {
+                tracing::warn!(
+                    origin_index,
+                    "an archive is in a later timeline, so a majority of the disks is not current"
+                );
+                self.log_store.commit_mutations(vec![Mutation::SetCurrent(false)]).await?;
+                return self.request_timeline(status.timeline, None).await.map(|()| None);
+            } else if position.is_some() && !is_in_log() || status.conflicts_with(&generation) {
+                tracing::error!("{}", Obstacle::ArchiveConflict(origin_index));
+                return self.request_timeline(0, Some(Witness::Origin(origin_index))).await.map(|()| None);
+            }
+        }
+        self.record_archive_position(origin_index, position);
+        Ok(wait_for_commit_point(raft, position).await.map(|()| raft))
+    }
+
+    /// Returns `None` if the leadership or the snapshot has changed meanwhile.
+    async fn build_update(&self, raft: &Raft<A>, status: &ArchiveStatus) -> io::Result<Option<LogUpdate>> {
+        let (generation, metrics) = (self.get_generation(), raft.metrics().borrow_watched().clone());
+        let Some(commit_point) = find_commit_point(&metrics) else { return Ok(None) };
+        let position = status.get_position_in(&generation);
+        let mut first_index = position.map_or(0, |position| position.index + 1);
+        let has_gap = metrics.purged.is_some_and(|purged| purged.index >= first_index);
+        let is_snapshot_due = metrics.snapshot.map(|log_id| log_id.index) > position.and(status.snapshot_index);
+        let snapshot = match has_gap || is_snapshot_due {
+            true => raft.get_snapshot().await.map_err(io::Error::other)?,
+            false => None,
+        };
+        let snapshot_index =
+            snapshot.as_ref().and_then(|snapshot| snapshot.meta.last_log_id).map(|log_id| log_id.index);
+        if let Some(index) = snapshot_index.filter(|_| has_gap || position.is_none()) {
+            first_index = index + 1;
+        }
+        let entries = self.log_store.clone().try_get_log_entries(first_index..=commit_point.index).await?;
+        if first_index + entries.len() as u64 != commit_point.index + 1 || snapshot_index > Some(commit_point.index) {
+            return Ok(None);
+        }
+        let (timeline, position) = (self.get_timeline(), to_position(commit_point));
+        run_blocking(move || {
+            let snapshot = snapshot_index.zip(snapshot.map(|snapshot| encode_snapshot(&snapshot).into()));
+            let entries = entries.iter().map(|entry| (entry.log_id.index, encode_message(entry).into())).collect();
+            Some(LogUpdate { generation, timeline, position, snapshot, entries })
+        })
+        .await
+    }
+}

@@ -1,0 +1,47 @@
+//! Why a replica does not take part in Raft, and the remedy.
+
+use xorcast_proto::ReplicaIndex;
+
+#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
+pub enum Obstacle {
+    #[error("waiting for replica {0}, to check a data directory that is new or from before a reboot")]
+    AbsentReplica(ReplicaIndex),
+    #[error("waiting for origin {0}, whose log archive can have confirmed writes that the running replicas lack")]
+    AbsentOrigin(usize),
+    #[error("the log archive of origin {0} is empty, so it cannot replace the answer of an absent replica")]
+    EmptyArchive(usize),
+    #[error("conflicting histories: the log archive of origin {0} has writes that the replicas lack")]
+    ArchiveConflict(usize),
+    #[error("conflicting histories: replica {0} has confirmed writes that other replicas lack")]
+    ReplicaConflict(usize),
+    #[error("replica {restored} has a restored data directory, but replica {other} has other state")]
+    RestoreConflict { restored: usize, other: usize },
+}
+
+impl Obstacle {
+    pub fn describe_remedy(&self) -> String {
+        match self {
+            Self::AbsentReplica(index) => format!(
+                "Start replica {index}. If its host or disk is lost, start it elsewhere under the same address with an \
+                 empty data directory"
+            ),
+            Self::AbsentOrigin(index) => format!(
+                "Start origin {index}. If its host or disk is lost, start it elsewhere under the same address with an \
+                 empty data directory"
+            ),
+            Self::EmptyArchive(_) => "Start all replicas".to_owned(),
+            Self::ArchiveConflict(index) => format!(
+                "To keep those writes, stop all replicas, move their data directories away, and run `xorcast restore`. To \
+                 discard them, stop origin {index}, move the subdirectory `archive` of its data directory away, and start it"
+            ),
+            Self::ReplicaConflict(_) => {
+                "Stop the replicas whose history you discard, move their data directories away, and start them"
+                    .to_owned()
+            }
+            Self::RestoreConflict { restored, .. } => format!(
+                "To use the restore, stop all other replicas, move their data directories away, and start them. To discard \
+                 it, do that for replica {restored}"
+            ),
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! Backups, and the restore from a backup or an archive.
+//!
+//! A backup is a Raft snapshot that names its generation. A restore replays its source, and writes the result into one
+//! replica's directory with a new generation. That begins once all other replicas answer with empty directories.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use xorcast_archive::{ArchiveStatus, ArchivedLog, Generation, LogPosition};
+use xorcast_proto::Timestamp;
+use xorcast_proto::wire::decode_message;
+
+use crate::node::RaftNode;
+use crate::runtime::{generate_random_u64, run_blocking};
+use crate::storage::{
+    ClusterIdentity, Directory, LogStore, SnapshotData, StateMachine, decode_snapshot, encode_snapshot,
+    is_directory_unused, write_pending_backup,
+};
+use crate::term_history::TermHistory;
+use crate::types::{Application, Entry, LogId, Snapshot, to_log_id, to_position};
+
+impl<A: Application> RaftNode<A> {
+    /// Returns a backup of everything that this replica has applied. It needs no space on the replica's disk.
+    pub async fn create_backup(&self) -> io::Result<Vec<u8>> {
+        let raft = self.raft.get().ok_or_else(|| io::Error::other("Raft has not started"))?;
+        let builder = raft.with_state_machine(|machine| Box::pin(std::future::ready(machine.capture_snapshot())));
+        let (builder, generation) = (builder.await.map_err(io::Error::other)?, self.get_generation());
+        run_blocking(move || encode_snapshot(&builder.encode_state(Some(generation)))).await
+    }
+}
+
+/// A snapshot and the entries after it, which have been checked but not applied.
+pub(crate) struct DecodedLog {
+    snapshot: Option<Snapshot>,
+    entries: Vec<Entry>,
+    generation: Option<Generation>,
+    pub history: TermHistory,
+    pub last_log_id: LogId,
+}
+
+impl DecodedLog {
+    pub fn from_archive(log: &ArchivedLog) -> io::Result<Self> {
+        let position = log.status.position.ok_or_else(|| io::Error::other("the archive is empty"))?;
+        let decoded = Self::new(log.snapshot.clone(), &log.entries)?;
+        match to_position(decoded.last_log_id) == position {
+            true => Ok(Self { generation: Some(log.status.generation.clone()), ..decoded }),
+            false => {
+                Err(io::Error::other(format!("the archive ends at {}; expected {position:?}", decoded.last_log_id)))
+            }
+        }
+    }
+
+    fn new(snapshot: Option<Bytes>, encoded_entries: &[(u64, Bytes)]) -> io::Result<Self> {
+        let snapshot = snapshot.map(decode_snapshot).transpose()?;
+        let data = snapshot.as_ref().map(SnapshotData::decode).transpose()?;
+        let (mut history, generation) = data.map(|data| (data.history, data.generation)).unwrap_or_default();
+        let first_index = history.get_last_log_id().map_or(0, |log_id| log_id.index + 1);
+        let mut entries = Vec::new();
+        for ((_, bytes), index) in encoded_entries.iter().filter(|&&(index, _)| index >= first_index).zip(first_index..)
+        {
+            let entry: Entry = decode_message(bytes).map_err(io::Error::other)?;
+            if entry.log_id.index != index {
+                return Err(io::Error::other(format!("the archive lacks entry {index}")));
+            }
+            history.record_entry(entry.log_id);
+            entries.push(entry);
+        }
+        let last_log_id = history.get_last_log_id().ok_or_else(|| io::Error::other("the backup has no log ID"))?;
+        Ok(Self { snapshot, entries, generation, history, last_log_id })
+    }
+
+    /// What `machine` has applied must be a prefix of this log.
+    pub async fn apply_to<A: Application>(self, machine: &mut StateMachine<A>) -> io::Result<()> {
+        if let Some(snapshot) = self.snapshot.filter(|snapshot| snapshot.meta.last_log_id > machine.get_last_applied())
+        {
+            machine.restore_snapshot(snapshot).await?;
+        }
+        machine.apply_entries(self.entries).await
+    }
+}
+
+/// The state that a backup or an archive yields.
+pub struct ReplayedLog<A: Application> {
+    /// Changes to it become part of the restored state.
+    pub application: Arc<A>,
+    machine: StateMachine<A>,
+    generation: Option<Generation>,
+    last_log_id: LogId,
+}
+
+impl<A: Application> ReplayedLog<A> {
+    pub async fn from_archive(log: &ArchivedLog, application: A) -> io::Result<Self> {
+        Self::new(DecodedLog::from_archive(log)?, application).await
+    }
+
+    pub async fn from_backup(backup: Bytes, application: A) -> io::Result<Self> {
+        Self::new(DecodedLog::new(Some(backup), &[])?, application).await
+    }
+
+    async fn new(log: DecodedLog, application: A) -> io::Result<Self> {
+        let (application, generation, last_log_id) = (Arc::new(application), log.generation.clone(), log.last_log_id);
+        let mut machine = StateMachine::new(application.clone(), None, Arc::default());
+        log.apply_to(&mut machine).await?;
+        Ok(Self { application, machine, generation, last_log_id })
+    }
+
+    pub fn get_position(&self) -> LogPosition {
+        to_position(self.last_log_id)
+    }
+
+    /// A backup of format version 4 or earlier has none.
+    pub fn get_generation(&self) -> Option<&Generation> {
+        self.generation.as_ref()
+    }
+
+    /// Returns whether `other` is empty, is a prefix of this log, or is of a generation that this one has replaced.
+    pub fn includes_archive(&self, other: &ArchiveStatus) -> bool {
+        let Some(position) = other.position else { return true };
+        self.generation.as_ref().is_some_and(|own| match own.id == other.generation.id {
+            true => self.machine.history.lock().contains(to_log_id(position)),
+            false => own.replaces(&other.generation),
+        })
+    }
+
+    /// Creates a replica's data directory, with a generation that replaces this log's and those of `archives`.
+    pub fn write_directory(
+        self,
+        directory: &Path,
+        identity: ClusterIdentity,
+        archives: &[ArchiveStatus],
+        restored_at: Timestamp,
+    ) -> io::Result<()> {
+        if !is_directory_unused(directory) {
+            return Err(io::Error::other(format!("the data directory {} is not empty", directory.display())));
+        }
+        identity.check_replica_count(self.machine.count_voters()).map_err(io::Error::other)?;
+        // The first file is the whole restore, so an interrupted command leaves either all of it or an unused directory.
+        write_pending_backup(
+            &Directory(directory.to_owned()),
+            restored_at,
+            &self.encode_restore(archives, restored_at),
+        )?;
+        LogStore::open(directory, identity).map(drop)
+    }
+
+    pub(crate) fn encode_restore(&self, archives: &[ArchiveStatus], restored_at: Timestamp) -> Vec<u8> {
+        let archives = archives.iter().filter_map(|archive| Some((archive, archive.position?)));
+        let predecessors = self.generation.iter().chain(archives.clone().map(|(archive, _)| &archive.generation));
+        let mut generation = Generation::new(generate_random_u64(), predecessors);
+        generation.restored_at = Some(restored_at);
+        if let Some(source) = &self.generation {
+            generation.replayed_positions =
+                [&source.replayed_positions[..], &[(source.id, self.get_position())]].concat();
+            generation.discarded_positions.clone_from(&source.discarded_positions);
+        }
+        let discarded = archives.clone().filter(|(archive, _)| !self.includes_archive(archive));
+        generation.discarded_positions.extend(discarded.map(|(_, position)| position));
+        let mut snapshot = self.machine.capture_snapshot().encode_state(Some(generation));
+        // Origins order the replicas' answers by the log index.
+        let index = archives.map(|(_, position)| position.index).fold(self.last_log_id.index, u64::max);
+        snapshot.meta.last_log_id = Some(LogId { index, ..self.last_log_id });
+        encode_snapshot(&snapshot)
+    }
+}
+
+/// Returns the index of the archive with the highest position in the latest generation, unless all are empty.
+/// [`ReplayedLog::includes_archive`] shows whether it conflicts with another.
+pub fn select_longest_archive(archives: &[ArchiveStatus]) -> Option<usize> {
+    let archives = archives.iter().enumerate().filter(|(_, archive)| archive.position.is_some());
+    archives.max_by_key(|(_, archive)| (archive.generation.number, archive.position)).map(|(index, _)| index)
+}

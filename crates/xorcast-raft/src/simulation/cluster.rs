@@ -1,0 +1,265 @@
+//! The servers' processes, a client on each replica, and the record of what the clients were told.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use openraft::type_config::TypeConfigExt;
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use tracing::Instrument;
+use xorcast_archive::{Archive, ArchivedLog};
+use xorcast_proto::ReplicaIndex;
+use xorcast_proto::wire::{decode_message, encode_message};
+
+use super::Defect;
+use super::disk::{Mount, ReplicaDisk};
+use super::network::Endpoint;
+use crate::storage::LogStore;
+use crate::types::TypeConfig;
+use crate::{Application, FORMAT_VERSION, Proposer, RaftNode, StateEncoder};
+
+pub const LOSS_TEXT: &str = "a confirmed write is lost";
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Server {
+    Replica(usize),
+    Origin(usize),
+}
+
+/// The state is the list of applied writes, each of which has its own number.
+#[derive(Default)]
+pub struct WriteList(pub Mutex<Vec<u64>>);
+
+impl Application for WriteList {
+    type Command = u64;
+    type Response = ();
+
+    fn apply_commands(&self, commands: &[u64]) -> Vec<()> {
+        commands.iter().map(|&command| self.0.lock().push(command)).collect()
+    }
+
+    fn replay_commands(&self, format_version: u32, _: &[Bytes]) -> io::Result<()> {
+        Err(io::Error::other(format!("unexpected format version {format_version}")))
+    }
+
+    fn capture_state(&self) -> StateEncoder {
+        let writes = self.0.lock().clone();
+        Box::new(move || (FORMAT_VERSION, encode_message(&writes)))
+    }
+
+    fn restore_state(&self, _: u32, bytes: &[u8]) -> io::Result<()> {
+        *self.0.lock() = decode_message(bytes).map_err(io::Error::other)?;
+        Ok(())
+    }
+}
+
+pub fn spawn_task(future: impl Future<Output: Send> + Send + 'static) {
+    drop(TypeConfig::spawn(future));
+}
+
+/// Ends with the crash of a process.
+#[derive(Clone, Default)]
+pub struct Lifetime(watch::Sender<bool>);
+
+impl Lifetime {
+    pub fn is_running(&self) -> bool {
+        !*self.0.borrow()
+    }
+
+    pub async fn run_future<T>(&self, future: impl Future<Output = T>) -> Option<T> {
+        let mut receiver = self.0.subscribe();
+        tokio::select! {
+            biased;
+            _ = receiver.wait_for(|&has_ended| has_ended) => None,
+            output = future => Some(output),
+        }
+    }
+
+    fn spawn_task(&self, server: Server, future: impl Future<Output: Send> + Send + 'static) {
+        let lifetime = self.clone();
+        spawn_task(async move { lifetime.run_future(future).await }.instrument(tracing::info_span!("", ?server)));
+    }
+}
+
+#[derive(Clone)]
+pub struct ReplicaProcess {
+    pub node: Arc<RaftNode<WriteList>>,
+    pub application: Arc<WriteList>,
+    pub lifetime: Lifetime,
+}
+
+#[derive(Default)]
+pub struct State {
+    pub replica_disks: Vec<Mount<ReplicaDisk>>,
+    pub origin_disks: Vec<Mount<ArchivedLog>>,
+    replicas: BTreeMap<usize, ReplicaProcess>,
+    archives: BTreeMap<usize, (Arc<Archive>, Lifetime)>,
+    pub cut_links: BTreeSet<(Server, Server)>,
+    pub has_slow_messages: bool,
+    /// The number of the last write that a client has sent.
+    pub last_write: u64,
+    /// The longest state that a replica has confirmed.
+    pub confirmed_writes: Vec<u64>,
+    /// The last write that each replica has confirmed.
+    pub last_confirmed: BTreeMap<usize, u64>,
+    pub abandoned_log_count: u64,
+    pub error: Option<String>,
+}
+
+pub struct Cluster {
+    pub replica_count: usize,
+    pub origin_count: usize,
+    pub defect: Option<Defect>,
+    state: Mutex<State>,
+}
+
+impl Cluster {
+    pub fn new(replica_count: usize, origin_count: usize, defect: Option<Defect>) -> Arc<Self> {
+        let replica_disks = (0..replica_count).map(|_| Mount::new(ReplicaDisk::default())).collect();
+        let origin_disks = (0..origin_count).map(|_| Mount::new(ArchivedLog::default())).collect();
+        let state = Mutex::new(State { replica_disks, origin_disks, ..State::default() });
+        Arc::new(Self { replica_count, origin_count, defect, state })
+    }
+
+    pub fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.try_lock().expect("the simulation has one thread, which takes one guard at a time")
+    }
+
+    pub fn list_servers(&self) -> Vec<Server> {
+        (0..self.replica_count).map(Server::Replica).chain((0..self.origin_count).map(Server::Origin)).collect()
+    }
+
+    pub fn get_replica(&self, index: usize) -> Option<ReplicaProcess> {
+        self.lock_state().replicas.get(&index).cloned()
+    }
+
+    pub fn list_replicas(&self) -> Vec<ReplicaProcess> {
+        self.lock_state().replicas.values().cloned().collect()
+    }
+
+    pub fn get_archive(&self, index: usize) -> Option<(Arc<Archive>, Lifetime)> {
+        self.lock_state().archives.get(&index).cloned()
+    }
+
+    pub fn access_replica_disk<R>(&self, index: usize, operation: impl FnOnce(&mut ReplicaDisk) -> R) -> R {
+        self.lock_state().replica_disks[index].access(operation).unwrap()
+    }
+
+    pub fn access_origin_disk<R>(&self, index: usize, operation: impl FnOnce(&mut ArchivedLog) -> R) -> R {
+        self.lock_state().origin_disks[index].access(operation).unwrap()
+    }
+
+    /// Does nothing if the server runs.
+    pub fn start_server(self: &Arc<Self>, server: Server) {
+        let endpoint = Arc::new(Endpoint { cluster: self.clone(), source: server, lifetime: Lifetime::default() });
+        match server {
+            Server::Replica(index) if self.get_replica(index).is_none() => self.start_replica(index, endpoint),
+            Server::Origin(index) if self.get_archive(index).is_none() => {
+                let status = self.access_origin_disk(index, |log| log.status.clone());
+                let archive = Arc::new(Archive::new(self.lock_state().origin_disks[index].clone(), status));
+                let lifetime = endpoint.lifetime.clone();
+                self.lock_state().archives.insert(index, (archive.clone(), lifetime.clone()));
+                lifetime.spawn_task(server, async move { archive.pull_log(index as u8, &*endpoint).await });
+            }
+            _ => {}
+        }
+    }
+
+    pub fn crash_server(&self, server: Server) {
+        fn remount<T>(mount: &mut Mount<T>) {
+            let disk = mount.0.lock().take().unwrap();
+            *mount = Mount::new(disk);
+        }
+        let mut state = self.lock_state();
+        let lifetime = match server {
+            Server::Replica(index) => {
+                remount(&mut state.replica_disks[index]);
+                state.replicas.remove(&index).map(|ReplicaProcess { node, lifetime, .. }| {
+                    spawn_task(async move { node.raft.get()?.shutdown().await.ok() });
+                    lifetime
+                })
+            }
+            Server::Origin(index) => {
+                remount(&mut state.origin_disks[index]);
+                state.archives.remove(&index).map(|(_, lifetime)| lifetime)
+            }
+        };
+        lifetime.map(|lifetime| lifetime.0.send_replace(true));
+    }
+
+    /// The server stays down until it is started.
+    pub fn reboot_host(&self, server: Server) {
+        self.crash_server(server);
+        if let Server::Replica(index) = server {
+            self.access_replica_disk(index, |disk| {
+                disk.lose_unsynced_writes();
+                disk.log.is_current &= self.defect == Some(Defect::TrustsRebootedDisks);
+            });
+        }
+    }
+
+    fn start_replica(self: &Arc<Self>, index: usize, endpoint: Arc<Endpoint>) {
+        let is_abandoned = self.access_replica_disk(index, ReplicaDisk::open_log);
+        let (log_store, mutations) = LogStore::new(self.access_replica_disk(index, |disk| disk.log.clone()));
+        let (server, lifetime, mut state) = (endpoint.source, endpoint.lifetime.clone(), self.lock_state());
+        let (disk, own_index) = (state.replica_disks[index].clone(), ReplicaIndex(index as u8));
+        let node = RaftNode::new(log_store, Arc::new(disk.clone()), own_index, endpoint.clone(), endpoint).unwrap();
+        let process = ReplicaProcess { node: Arc::new(node), application: Arc::default(), lifetime: lifetime.clone() };
+        state.abandoned_log_count += u64::from(is_abandoned);
+        state.replicas.insert(index, process.clone());
+        lifetime.spawn_task(server, disk.write_mutations(mutations));
+        let cluster = self.clone();
+        lifetime.spawn_task(server, async move {
+            let (proposer, proposals) = Proposer::new();
+            let wait_for_restart = async {
+                process.node.restart_signal.notified().await;
+                sleep(Duration::from_millis(fastrand::u64(..300))).await;
+            };
+            tokio::select! {
+                biased;
+                Err(error) = process.node.run(process.application.clone(), proposals) => {
+                    cluster.lock_state().error.get_or_insert(format!("replica {index} has failed: {error}"));
+                }
+                () = cluster.run_client(index, &process, &proposer) => {}
+                () = wait_for_restart => {
+                    cluster.crash_server(server);
+                    cluster.start_server(server);
+                }
+            }
+        });
+    }
+
+    /// Any two confirmed states must be prefixes of one list. Several writes can await their confirmations.
+    async fn run_client(self: &Arc<Self>, index: usize, process: &ReplicaProcess, proposer: &Proposer<WriteList>) {
+        loop {
+            sleep(Duration::from_millis(fastrand::u64(..600))).await;
+            self.lock_state().last_write += 1;
+            let write = self.lock_state().last_write;
+            if proposer.commit_command(&write).await.is_none() {
+                continue;
+            }
+            let (cluster, process) = (self.clone(), process.clone());
+            process.lifetime.clone().spawn_task(Server::Replica(index), async move {
+                let writes = process.application.0.lock().clone();
+                timeout(CONFIRMATION_TIMEOUT, process.node.wait_for_confirmation()).await.ok()?;
+                let mut state = cluster.lock_state();
+                state.last_confirmed.insert(index, write);
+                if !writes.contains(&write)
+                    || writes.iter().zip(&state.confirmed_writes).any(|(own, other)| own != other)
+                {
+                    state
+                        .error
+                        .get_or_insert(format!("{LOSS_TEXT}: replica {index} confirms write {write} without it"));
+                } else if writes.len() > state.confirmed_writes.len() {
+                    state.confirmed_writes = writes;
+                }
+                Some(())
+            });
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! Runs the real Raft layer and the real archives in virtual time, on simulated disks and links, under seeded faults.
+//!
+//! `XORCAST_SEEDS=0..10000 cargo test -p xorcast-raft seeded_faults` selects the seeds, and `RUST_LOG=debug` traces one.
+//! A seed determines the faults. With `RUSTFLAGS="--cfg tokio_unstable"`, it also determines the order of the tasks.
+
+mod cluster;
+mod disk;
+mod network;
+mod scenario;
+
+use std::ops::Range;
+
+use rayon::prelude::*;
+
+use crate::runtime::AsyncRuntime;
+
+/// A deliberate violation of the recovery rule, which the simulated disks and links inject.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Defect {
+    /// A disk counts as current after a reboot.
+    TrustsRebootedDisks,
+    /// All but one replica start without reading the archives.
+    IgnoresArchivedEntries,
+    /// An archive keeps accepting the entries of earlier timelines.
+    KeepsArchiveTimelines,
+    /// An empty archive stands in for the absent replica.
+    CountsEmptyArchives,
+}
+
+fn run_seed(seed: u64, defect: Option<Defect>) -> Result<scenario::Statistics, String> {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    #[cfg(tokio_unstable)]
+    builder.rng_seed(tokio::runtime::RngSeed::from_bytes(&seed.to_le_bytes()));
+    let runtime = builder.enable_time().start_paused(true).build().unwrap();
+    fastrand::seed(seed);
+    let result = runtime.block_on(AsyncRuntime::scope(seed, scenario::run_scenario(seed, defect)));
+    result.map_err(|error| format!("seed {seed}: {error}"))
+}
+
+fn select_seeds(default: Range<u64>) -> Range<u64> {
+    let Ok(text) = std::env::var("XORCAST_SEEDS") else { return default };
+    let (start, end) = text.split_once("..").expect("XORCAST_SEEDS has the form 0..100");
+    start.parse().unwrap()..end.parse().unwrap()
+}
+
+#[test]
+fn seeded_faults_lose_no_confirmed_write_and_the_cluster_recovers() {
+    if let Ok(filter) = std::env::var("RUST_LOG") {
+        let filter: tracing_subscriber::filter::Targets = filter.parse().unwrap();
+        let layer = tracing_subscriber::fmt::layer().with_ansi(false).without_time();
+        use tracing_subscriber::prelude::*;
+        tracing_subscriber::registry().with(layer).with(filter).init();
+    }
+    let results: Vec<_> = select_seeds(0..200).into_par_iter().map(|seed| run_seed(seed, None)).collect();
+    let mut totals = scenario::Statistics::new();
+    for (name, count) in results.iter().flatten().flatten() {
+        *totals.entry(name).or_default() += count;
+    }
+    println!("{totals:#?}");
+    let errors = Vec::from_iter(results.iter().filter_map(|result| result.as_ref().err()).map(String::as_str));
+    assert!(errors.is_empty(), "{} of {} seeds fail:\n{}", errors.len(), results.len(), errors.join("\n"));
+}
+
+#[test]
+fn each_broken_recovery_rule_loses_a_confirmed_write() {
+    use Defect::*;
+    for defect in [TrustsRebootedDisks, IgnoresArchivedEntries, KeepsArchiveTimelines, CountsEmptyArchives] {
+        let has_loss =
+            |&seed: &u64| run_seed(seed, Some(defect)).is_err_and(|error| error.contains(cluster::LOSS_TEXT));
+        if std::env::var_os("XORCAST_SEEDS").is_some() {
+            println!("{defect:?}: {} seeds show a loss", select_seeds(0..0).into_par_iter().filter(has_loss).count());
+        }
+        let find_loss = |batch: u64| (batch * 16..(batch + 1) * 16).into_par_iter().any(|seed| has_loss(&seed));
+        assert!((0..200).any(find_loss), "no seed detects {defect:?}");
+    }
+}

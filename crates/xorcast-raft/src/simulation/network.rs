@@ -1,0 +1,128 @@
+//! Links that delay, reorder and drop messages, in each direction separately.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+use xorcast_archive::{
+    ArchiveRequest, ArchiveStatus, LogPosition, STALL_TIMEOUT, Transport, decode_record, encode_record,
+};
+use xorcast_proto::ReplicaIndex;
+
+use super::Defect;
+use super::cluster::{Cluster, Lifetime, Server, spawn_task};
+use crate::{PeerRequest, PeerTransport};
+
+/// The connections of one process.
+#[derive(Clone)]
+pub struct Endpoint {
+    pub cluster: Arc<Cluster>,
+    pub source: Server,
+    pub lifetime: Lifetime,
+}
+
+impl Endpoint {
+    /// The request outlives a sender that gives up or crashes.
+    async fn call_server(&self, target: Server, request: Bytes, stall_timeout: Duration) -> io::Result<Bytes> {
+        let (endpoint, (sender, receiver)) = (self.clone(), oneshot::channel());
+        if self.lifetime.is_running() {
+            spawn_task(async move {
+                let response = endpoint.exchange_messages(target, request).await;
+                response.map(|response| sender.send(response))
+            });
+        }
+        let response = async {
+            match receiver.await {
+                Ok(response) => response,
+                Err(_) => std::future::pending().await,
+            }
+        };
+        timeout(stall_timeout, response).await?
+    }
+
+    /// Returns `None` if a message is lost.
+    async fn exchange_messages(&self, target: Server, request: Bytes) -> Option<io::Result<Bytes>> {
+        self.cross_link(self.source, target).await?;
+        let refusal = || fastrand::bool().then(|| Err(io::ErrorKind::ConnectionRefused.into()));
+        let response = match (self.source, target) {
+            (source, Server::Replica(index)) => {
+                let Some(process) = self.cluster.get_replica(index) else { return refusal() };
+                let response = async {
+                    match source {
+                        Server::Replica(source) => {
+                            process.node.answer_request(ReplicaIndex(source as u8), request).await
+                        }
+                        Server::Origin(_) => process.node.answer_pull(request).await,
+                    }
+                };
+                process.lifetime.run_future(response).await
+            }
+            (_, Server::Origin(index)) => {
+                let Some((archive, lifetime)) = self.cluster.get_archive(index) else { return refusal() };
+                lifetime.run_future(archive.answer_request(request)).await
+            }
+        };
+        let Some(response) = response else { return refusal() };
+        self.cross_link(target, self.source).await.map(|()| response)
+    }
+
+    async fn cross_link(&self, source: Server, target: Server) -> Option<()> {
+        let is_slow = self.cluster.lock_state().has_slow_messages && fastrand::u32(..40) == 0;
+        sleep(Duration::from_millis(fastrand::u64(1..if is_slow { 4000 } else { 6 }))).await;
+        (!self.cluster.lock_state().cut_links.contains(&(source, target))).then_some(())
+    }
+
+    /// Shows the replica an archive's status with which its rule amounts to the broken one.
+    async fn call_defective_archive(&self, index: usize, request: Bytes, defect: Defect) -> io::Result<Bytes> {
+        let (Server::Replica(replica), target) = (self.source, Server::Origin(index)) else { unreachable!() };
+        let request = match decode_record(&request)? {
+            ArchiveRequest::ReadLog => return self.call_server(target, request, STALL_TIMEOUT).await,
+            _ if defect == Defect::KeepsArchiveTimelines => encode_record(&ArchiveRequest::GetStatus),
+            _ => request,
+        };
+        let mut status: ArchiveStatus = decode_record(&self.call_server(target, request, STALL_TIMEOUT).await?)?;
+        let node = self.cluster.get_replica(replica).ok_or(io::ErrorKind::NotConnected)?.node;
+        let first_position = Some(LogPosition { term: 0, leader: 0, index: 0 });
+        match (defect, status.position) {
+            (Defect::KeepsArchiveTimelines, _) => status.timeline = status.timeline.max(node.get_timeline()),
+            (Defect::IgnoresArchivedEntries, Some(_)) => status.position = first_position,
+            (Defect::CountsEmptyArchives, None) if node.get_timeline() > 0 => {
+                let (generation, timeline) = (node.get_generation(), node.get_timeline());
+                status = ArchiveStatus { generation, timeline, position: first_position, ..status };
+            }
+            _ => {}
+        }
+        Ok(encode_record(&status))
+    }
+}
+
+impl PeerTransport for Endpoint {
+    fn count_replicas(&self) -> usize {
+        self.cluster.replica_count
+    }
+
+    fn send_request(&self, target: ReplicaIndex, request: PeerRequest) -> BoxFuture<'_, io::Result<Bytes>> {
+        Box::pin(self.call_server(Server::Replica(target.0.into()), request.bytes, request.timeout))
+    }
+}
+
+impl Transport for Endpoint {
+    fn count_servers(&self) -> usize {
+        match self.source {
+            Server::Replica(_) => self.cluster.origin_count,
+            Server::Origin(_) => self.cluster.replica_count,
+        }
+    }
+
+    fn send_request(&self, index: usize, request: Bytes) -> BoxFuture<'_, io::Result<Bytes>> {
+        match (self.source, self.cluster.defect) {
+            (Server::Origin(_), _) => Box::pin(self.call_server(Server::Replica(index), request, STALL_TIMEOUT)),
+            (_, None) => Box::pin(self.call_server(Server::Origin(index), request, STALL_TIMEOUT)),
+            (_, Some(defect)) => Box::pin(self.call_defective_archive(index, request, defect)),
+        }
+    }
+}

@@ -1,0 +1,263 @@
+//! Applies each committed batch once, and keeps the snapshot file.
+//!
+//! The applied state lives in memory. After a restart it is rebuilt from the snapshot and the log.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures_util::{Stream, TryStreamExt};
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+use xorcast_archive::{Generation, decode_record};
+
+use super::directory::FileStore;
+use super::format::FORMAT_VERSION;
+use super::snapshot_file::{AppliedSerials, SnapshotData, SnapshotFile};
+use crate::runtime::run_blocking;
+use crate::term_history::TermHistory;
+use crate::types::{Application, Batch, Entry, LogId, Snapshot, SnapshotMeta, StateEncoder, TypeConfig};
+
+pub type Raft<A> = openraft::Raft<TypeConfig, StateMachine<A>>;
+
+/// A snapshot is due after this many bytes of commands. It bounds the log's memory and the replay after a restart.
+const SNAPSHOT_INTERVAL_BYTES: usize = 24 << 20;
+/// One call of the application ends with the batch that reaches one of these limits, because readers wait for it.
+const MAX_APPLIED_BATCHES: usize = 64;
+const MAX_APPLIED_BYTES: usize = 128 << 10;
+
+/// Where this process's proposer waits for the responses to its batch, named by proposer ID and serial.
+pub type ResponseSlot<R> = Arc<Mutex<Option<((u64, u64), oneshot::Sender<Vec<R>>)>>>;
+
+pub struct StateMachine<A: Application> {
+    application: Arc<A>,
+    applied: SnapshotMeta,
+    applied_serials: AppliedSerials,
+    /// It has an entry before the application gets that.
+    pub history: Arc<Mutex<TermHistory>>,
+    bytes_since_snapshot: usize,
+    /// `None` during a restore.
+    snapshot_file: Option<Arc<SnapshotFile>>,
+    pub response_slot: ResponseSlot<A::Response>,
+    pub snapshot_due: Arc<Notify>,
+}
+
+impl<A: Application> StateMachine<A> {
+    pub fn new(
+        application: Arc<A>,
+        snapshot_file: Option<Arc<SnapshotFile>>,
+        history: Arc<Mutex<TermHistory>>,
+    ) -> Self {
+        Self {
+            application,
+            applied: SnapshotMeta::default(),
+            applied_serials: AppliedSerials::new(),
+            history,
+            bytes_since_snapshot: 0,
+            snapshot_file,
+            response_slot: Arc::default(),
+            snapshot_due: Arc::default(),
+        }
+    }
+
+    /// Restores `application` from the snapshot in `files`, if there is one.
+    pub async fn open(
+        application: Arc<A>,
+        files: Arc<dyn FileStore>,
+        history: Arc<Mutex<TermHistory>>,
+    ) -> io::Result<Self> {
+        let file = Arc::new(SnapshotFile::new(files));
+        let mut machine = Self::new(application, Some(file.clone()), history);
+        if let Some(snapshot) = machine.get_current_snapshot().await? {
+            machine.restore_snapshot(snapshot).await.map_err(|error| file.describe_error(error))?;
+        }
+        Ok(machine)
+    }
+
+    pub fn get_last_applied(&self) -> Option<LogId> {
+        self.applied.last_log_id
+    }
+
+    pub fn count_voters(&self) -> usize {
+        self.applied.last_membership.membership().voter_ids().count()
+    }
+
+    pub fn capture_snapshot(&self) -> SnapshotBuilder {
+        SnapshotBuilder {
+            meta: self.applied.clone(),
+            applied_serials: self.applied_serials.clone(),
+            history: self.history.lock().clone(),
+            encode_state: Arc::new(self.application.capture_state()),
+            file: self.snapshot_file.clone(),
+        }
+    }
+
+    pub async fn save_snapshot(&mut self) -> io::Result<()> {
+        self.get_snapshot_builder().await.build_snapshot().await.map(drop)
+    }
+
+    /// Applies those of the consecutive `entries` that are new, before Raft has started.
+    pub async fn apply_entries(&mut self, mut entries: Vec<Entry>) -> io::Result<()> {
+        entries.retain(|entry| Some(entry.log_id) > self.applied.last_log_id);
+        self.apply(futures_util::stream::iter(Vec::from_iter(entries.into_iter().map(|entry| Ok((entry, None)))))).await
+    }
+
+    /// Makes the applied state the first entry of a new generation.
+    pub fn begin_history(&mut self, log_id: LogId) {
+        let mut history = TermHistory::default();
+        history.record_entry(log_id);
+        (self.applied.last_log_id, *self.history.lock()) = (Some(log_id), history);
+    }
+
+    pub async fn restore_snapshot(&mut self, snapshot: Snapshot) -> io::Result<()> {
+        let SnapshotData { applied_serials, state, format_version, history, .. } = SnapshotData::decode(&snapshot)?;
+        let application = self.application.clone();
+        run_blocking(move || application.restore_state(format_version, &state)).await??;
+        (self.applied, self.applied_serials, *self.history.lock()) = (snapshot.meta, applied_serials, history);
+        // The responses to a batch that the snapshot includes are unknown. Dropping the sender notifies the proposer.
+        self.response_slot.lock().take_if(|((proposer_id, serial), _)| self.is_applied(*proposer_id, *serial));
+        Ok(())
+    }
+
+    fn is_applied(&self, proposer_id: u64, serial: u64) -> bool {
+        self.applied_serials.get(&proposer_id).is_some_and(|&applied_serial| serial <= applied_serial)
+    }
+
+    /// Returns whether `batch` is the first copy, which takes effect.
+    fn record_batch(&mut self, batch: &Batch) -> bool {
+        if self.is_applied(batch.proposer_id, batch.serial) {
+            return false;
+        }
+        self.applied_serials.insert(batch.proposer_id, batch.serial);
+        self.bytes_since_snapshot += batch.count_bytes();
+        if self.bytes_since_snapshot >= SNAPSHOT_INTERVAL_BYTES {
+            self.snapshot_due.notify_waiters();
+        }
+        true
+    }
+
+    /// Applies the current format's batches in one call, because each call waits for every reader of the state.
+    async fn apply_batches(&self, batches: Vec<Batch>) -> io::Result<()> {
+        if batches.is_empty() {
+            return Ok(());
+        }
+        let (application, response_slot) = (self.application.clone(), self.response_slot.clone());
+        let apply_commands = move || {
+            let (legacy, current) =
+                batches.split_at(batches.partition_point(|batch| batch.format_version < FORMAT_VERSION));
+            legacy.iter().try_for_each(|batch| application.replay_commands(batch.format_version, &batch.commands))?;
+            if current.is_empty() {
+                return Ok(());
+            }
+            let commands: Result<Vec<_>, _> =
+                current.iter().flat_map(|batch| &batch.commands).map(|bytes| decode_record(bytes)).collect();
+            let mut responses = application.apply_commands(&commands?).into_iter();
+            for batch in current {
+                let responses = responses.by_ref().take(batch.commands.len()).collect();
+                if let Some((_, sender)) =
+                    response_slot.lock().take_if(|(key, _)| *key == (batch.proposer_id, batch.serial))
+                {
+                    drop(sender.send(responses));
+                }
+            }
+            Ok(())
+        };
+        run_blocking(apply_commands).await?
+    }
+}
+
+impl<A: Application> RaftStateMachine<TypeConfig> for StateMachine<A> {
+    type SnapshotData = Bytes;
+    type SnapshotBuilder = SnapshotBuilder;
+
+    async fn applied_state(
+        &mut self,
+    ) -> io::Result<(Option<LogId>, openraft::type_config::alias::StoredMembershipOf<TypeConfig>)> {
+        Ok((self.applied.last_log_id, self.applied.last_membership.clone()))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<TypeConfig>>> + Unpin + Send,
+    {
+        let (mut has_legacy_batch, mut batches, mut responders) = (false, Vec::new(), Vec::new());
+        while let Some((entry, responder)) = entries.try_next().await? {
+            self.history.lock().record_entry(entry.log_id);
+            match entry.payload {
+                EntryPayload::Blank => {}
+                EntryPayload::Normal(batch) => {
+                    has_legacy_batch |= batch.format_version < FORMAT_VERSION;
+                    batches.extend(self.record_batch(&batch).then_some(batch));
+                    if batches.len() == MAX_APPLIED_BATCHES
+                        || batches.iter().map(Batch::count_bytes).sum::<usize>() >= MAX_APPLIED_BYTES
+                    {
+                        self.apply_batches(std::mem::take(&mut batches)).await?;
+                    }
+                }
+                EntryPayload::Membership(membership) => {
+                    self.applied.last_membership = StoredMembership::new(Some(entry.log_id), membership);
+                }
+            }
+            self.applied.last_log_id = Some(entry.log_id);
+            responders.extend(responder);
+        }
+        self.apply_batches(batches).await?;
+        responders.into_iter().for_each(|responder| responder.send(()));
+        if has_legacy_batch {
+            let application = self.application.clone();
+            run_blocking(move || application.publish_replayed_state()).await?;
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> SnapshotBuilder {
+        self.bytes_since_snapshot = 0;
+        self.capture_snapshot()
+    }
+
+    /// The stored snapshot is replaced only by one that the application has accepted.
+    async fn install_snapshot(&mut self, meta: &SnapshotMeta, data: Bytes) -> io::Result<()> {
+        let (snapshot, file) = (Snapshot { meta: meta.clone(), snapshot: data }, self.snapshot_file.clone());
+        self.restore_snapshot(snapshot.clone()).await?;
+        run_blocking(move || file.map_or(Ok(()), |file| file.write_snapshot(&snapshot))).await?
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        let file = self.snapshot_file.clone();
+        run_blocking(move || file.map_or(Ok(None), |file| file.read_snapshot())).await?
+    }
+}
+
+#[derive(Clone)]
+pub struct SnapshotBuilder {
+    meta: SnapshotMeta,
+    applied_serials: AppliedSerials,
+    history: TermHistory,
+    encode_state: Arc<StateEncoder>,
+    file: Option<Arc<SnapshotFile>>,
+}
+
+impl SnapshotBuilder {
+    /// Returns the snapshot without storing it. It blocks.
+    pub fn encode_state(&self, generation: Option<Generation>) -> Snapshot {
+        let (format_version, state) = (self.encode_state)();
+        let (applied_serials, history) = (self.applied_serials.clone(), self.history.clone());
+        let data = SnapshotData { applied_serials, state: state.into(), format_version, history, generation };
+        Snapshot { meta: self.meta.clone(), snapshot: data.encode() }
+    }
+}
+
+impl RaftSnapshotBuilder<TypeConfig> for SnapshotBuilder {
+    type SnapshotData = Bytes;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        let builder = self.clone();
+        run_blocking(move || {
+            let snapshot = builder.encode_state(None);
+            builder.file.map_or(Ok(()), |file| file.write_snapshot(&snapshot)).map(|()| snapshot)
+        })
+        .await?
+    }
+}
