@@ -1,7 +1,7 @@
 //! What a data directory records about its place in the cluster's history. [`crate::recovery_plan`] has the rules.
 
 use serde::{Deserialize, Serialize};
-use xorcast_archive::Generation;
+use xorcast_archive::{Generation, LogPosition};
 
 use crate::runtime::generate_random_u64;
 
@@ -24,10 +24,11 @@ pub struct Timeline {
     pub witness: Option<Witness>,
 }
 
+/// The conflict lasts while the server has this directory or position. A report of it can arrive after its removal.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Witness {
-    Replica(usize),
-    Origin(usize),
+    Replica { index: usize, directory_id: u64 },
+    Origin { index: usize, position: Option<LogPosition> },
 }
 
 impl Timeline {

@@ -68,7 +68,8 @@ impl<A: Application> RaftNode<A> {
                 return self.request_timeline(status.timeline, None).await.map(|()| None);
             } else if position.is_some() && !is_in_log() || status.conflicts_with(&generation) {
                 tracing::error!("{}", Obstacle::ArchiveConflict(origin_index));
-                return self.request_timeline(0, Some(Witness::Origin(origin_index))).await.map(|()| None);
+                let witness = Witness::Origin { index: origin_index, position: status.position };
+                return self.request_timeline(0, Some(witness)).await.map(|()| None);
             }
         }
         self.record_archive_position(origin_index, position);

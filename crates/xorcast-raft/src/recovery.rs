@@ -140,7 +140,11 @@ impl<A: Application> RaftNode<A> {
             self.log_store.update_lineage(|lineage| lineage.is_abandoned = true).await
         } else {
             tracing::error!("{}", Obstacle::ReplicaConflict(self.get_own_index()));
-            self.request_timeline(history_term, Some(Witness::Replica(self.get_own_index()))).await
+            let witness = Witness::Replica {
+                index: self.get_own_index(),
+                directory_id: self.log_store.get_lineage().directory_id,
+            };
+            self.request_timeline(history_term, Some(witness)).await
         }
     }
 

@@ -316,14 +316,16 @@ impl Poll {
 
     /// Returns whether the operator has removed one side of the conflict.
     fn is_witness_removed(&self, witness: Witness) -> bool {
-        let is_empty = |own: &Option<ReplicaPosition>| own.as_ref().is_some_and(|own| own.log.last_log_id.is_none());
         match witness {
-            Witness::Replica(index) => {
-                self.replicas.get(index).is_none_or(is_empty)
-                    || self.replicas.iter().filter(|own| is_empty(own)).count() + 1 == self.replicas.len()
+            Witness::Replica { index, directory_id } => {
+                let empty_count =
+                    self.list_answers().filter(|(_, position)| position.log.last_log_id.is_none()).count();
+                let mut answers = self.list_answers();
+                empty_count + 1 == self.replicas.len()
+                    || answers.any(|(other, position)| other == index && position.lineage.directory_id != directory_id)
             }
-            Witness::Origin(index) => self.archives.as_ref().is_some_and(|archives| {
-                archives.get(index).is_none_or(|own| own.as_ref().is_some_and(|own| own.position.is_none()))
+            Witness::Origin { index, position } => self.archives.as_ref().is_some_and(|archives| {
+                archives.get(index).is_none_or(|own| own.as_ref().is_some_and(|own| own.position != position))
             }),
         }
     }
@@ -391,7 +393,7 @@ fn wait_for(obstacle: Obstacle) -> Step {
 
 fn describe_witness(witness: Witness) -> Obstacle {
     match witness {
-        Witness::Replica(index) => Obstacle::ReplicaConflict(index),
-        Witness::Origin(index) => Obstacle::ArchiveConflict(index),
+        Witness::Replica { index, .. } => Obstacle::ReplicaConflict(index),
+        Witness::Origin { index, .. } => Obstacle::ArchiveConflict(index),
     }
 }

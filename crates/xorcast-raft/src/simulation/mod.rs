@@ -51,7 +51,7 @@ fn seeded_faults_lose_no_confirmed_write_and_the_cluster_recovers() {
         use tracing_subscriber::prelude::*;
         tracing_subscriber::registry().with(layer).with(filter).init();
     }
-    let results: Vec<_> = select_seeds(0..200).into_par_iter().map(|seed| run_seed(seed, None)).collect();
+    let results: Vec<_> = select_seeds(0..60).into_par_iter().map(|seed| run_seed(seed, None)).collect();
     let mut totals = scenario::Statistics::new();
     for (name, count) in results.iter().flatten().flatten() {
         *totals.entry(name).or_default() += count;

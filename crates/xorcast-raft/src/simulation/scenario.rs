@@ -278,13 +278,14 @@ impl Scenario {
     /// writes and its own, or has stopped and names a remedy that works.
     async fn roll_back_all_replicas(&mut self) -> Result<(), String> {
         let cluster = self.cluster.clone();
+        self.pause_randomly(1000).await;
+        sleep(Duration::from_millis(self.random.u64(..1000))).await;
         cluster.list_servers().into_iter().for_each(|server| cluster.reboot_host(server));
         let archived_writes = self.replay_archive(0).await?.application.0.lock().clone();
         let generation_id = Some(cluster.access_origin_disk(0, |log| log.status.generation.id));
         for index in 0..cluster.replica_count {
             let images = &mut self.replica_images[index];
             images.retain(|image| image.log.lineage.get_generation_id() == generation_id && image.log.is_current);
-            images.push(cluster.access_replica_disk(index, |disk| disk.clone()));
             self.roll_back_replica(index);
             cluster.start_server(Server::Replica(index));
         }
