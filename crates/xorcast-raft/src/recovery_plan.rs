@@ -18,7 +18,8 @@
 //!
 //! A write is *confirmed* once a majority and an archive, or all replicas, have synced it (`confirmation`).
 //! Let `f` be the largest minority: 1 of 3 replicas, or 2 of 5. The rule tolerates **`f` old or empty disks**, of replicas
-//! and origins together, until all have caught up. A disk that a replica and an origin share counts twice.
+//! and origins together, until all have caught up. A disk that a replica and an origin share counts twice. An empty
+//! archive does not count, because it takes part only once a leader with a majority has filled it.
 //!
 //! - In case 1, each vote and entry that the disk has forgotten came from a replica that had it first. A committed entry
 //!   has `f + 1` copies, so the floors cover it.
@@ -133,7 +134,7 @@ impl Poll {
             if is_current && self.get_own().lineage.timeline.witness.is_none() {
                 return Ok(LogState::default());
             }
-            self.check_disk(generation).map(|()| self.find_floor(generation))
+            self.check_disk(generation)
         };
         decide().map_or_else(|step| step, |floor| Step::Start { floor })
     }
@@ -198,7 +199,7 @@ impl Poll {
     /// Plans a first start, a restore or an upgrade from the generation `legacy`. Each needs all replicas.
     fn plan_generation(&self, legacy: Option<&Generation>) -> Decision<Step> {
         legacy.map_or(Ok(()), |legacy| self.check_restores(legacy))?;
-        self.wait_for_all(self.list_absent_replicas().collect())?;
+        wait_for_all(self.list_absent_replicas().collect())?;
         let restores =
             Vec::from_iter(self.list_answers().filter_map(|(index, own)| Some((index, own.restore.as_ref()?))));
         if let Some(pair) = restores.windows(2).find(|pair| pair[0].1.1 != pair[1].1.1) {
@@ -246,72 +247,96 @@ impl Poll {
         }
     }
 
-    /// Succeeds if the positions of this poll give valid floors.
-    fn check_disk(&self, generation: &Generation) -> Decision<()> {
-        let (own, replica_count) = (self.get_own(), self.replicas.len());
-        let (timeline, minority_count) = (&own.lineage.timeline, (replica_count - 1) / 2);
-        let participants = self.list_members(generation).filter(|position| position.lineage.timeline.id == timeline.id);
+    /// Returns the floors, if the positions of this poll give valid ones.
+    fn check_disk(&self, generation: &Generation) -> Decision<LogState> {
+        let (timeline, replica_count) = (&self.get_own().lineage.timeline, self.replicas.len());
         let has_active_majority = timeline.witness.is_none()
-            && participants.clone().filter(|position| position.is_active).count() > replica_count / 2;
+            && self.list_participants(generation).filter(|position| position.is_active).count() > replica_count / 2;
+        let floor = self.find_floor(generation);
         // A replica that has not entered the generation has not stored this one's incarnation.
         if has_active_majority && self.list_members(generation).count() == replica_count {
-            return Ok(());
+            return Ok(floor);
         }
+        let is_fresh =
+            timeline.incarnations.get(self.own_index) == Some(&Some(self.get_own().lineage.incarnations.own));
         let absent_replicas = Vec::from_iter(self.list_absent_replicas());
-        let is_fresh = timeline.incarnations.get(self.own_index) == Some(&Some(own.lineage.incarnations.own));
-        let has_leader = self.list_answers().any(|(index, position)| {
+        // A new timeline would interrupt a cluster that serves.
+        if !is_fresh && (has_active_majority || self.has_leader() && !absent_replicas.is_empty()) {
+            return Err(Step::Wait(absent_replicas));
+        }
+        self.check_answers(generation)?;
+
+        let archives = self.get_archives()?.iter().enumerate();
+        let archives = archives.filter_map(|(index, archive)| Some((index, archive.as_ref()?)));
+        let archives = archives
+            .filter_map(|(index, own)| Some((to_log_id(own.get_position_in(generation)?), index, own.timeline)));
+        let longest = archives.clone().max().filter(|&(log_id, ..)| Some(log_id) > floor.last_log_id);
+        // An entry of this timeline shows that a leader has the archive's log. It has advanced since the replicas answered.
+        let replayed = longest.filter(|(log_id, ..)| log_id.leader_id.term < timeline.id || !is_fresh);
+        let is_lossy = !absent_replicas.is_empty()
+            || self.is_majority_replaced(generation)
+            || replayed.is_some()
+            || timeline.witness.is_some();
+        let is_outdated =
+            archives.clone().any(|(.., id)| id > timeline.id) || is_lossy && timeline.lossy_id != timeline.id;
+        if !is_fresh || is_outdated && !has_active_majority {
+            let is_complete = absent_replicas.is_empty() && self.get_archives()?.iter().all(Option::is_some);
+            Err(Step::CreateTimeline { timeline: self.create_timeline(timeline.lossy_id, is_lossy), is_complete })
+        } else if is_outdated || self.list_participants(generation).count() + absent_replicas.len() < replica_count {
+            Err(Step::Wait(absent_replicas))
+        } else if !absent_replicas.is_empty() && archives.clone().any(|(.., id)| id < timeline.id) {
+            Err(Step::RaiseArchiveTimelines)
+        } else if let Some((_, origin_index, _)) = replayed {
+            Err(Step::ReplayArchive { origin_index })
+        } else {
+            Ok(LogState { last_log_id: longest.map(|(log_id, ..)| log_id).or(floor.last_log_id), ..floor })
+        }
+    }
+
+    /// Succeeds if enough servers have answered for one of the rule's two cases, and none has a conflict.
+    fn check_answers(&self, generation: &Generation) -> Decision<()> {
+        let absent_replicas = Vec::from_iter(self.list_absent_replicas());
+        let witness = self.get_own().lineage.timeline.witness.filter(|&witness| !self.is_witness_removed(witness));
+        let conflicts = Vec::from_iter(witness.map(describe_witness));
+        if absent_replicas.len() > self.count_minority().min(1) {
+            return Err(Step::Wait([conflicts, absent_replicas].concat()));
+        }
+        let archives = self.get_archives()?;
+        wait_for_all(conflicts)?;
+        self.check_archive_generations(generation)?;
+        if self.list_members(generation).count() + absent_replicas.len() < self.replicas.len() {
+            return Err(Step::Wait(Vec::new()));
+        }
+        let is_majority_replaced = self.is_majority_replaced(generation);
+        let absent_origins = archives.iter().enumerate().filter(|(_, archive)| archive.is_none());
+        let absent_origins = Vec::from_iter(absent_origins.map(|(index, _)| Obstacle::AbsentOrigin(index)));
+        if absent_replicas.is_empty() {
+            return if is_majority_replaced { wait_for_all(absent_origins) } else { Ok(()) };
+        } else if is_majority_replaced || archives.is_empty() {
+            return Err(Step::Wait(absent_replicas));
+        }
+        let is_empty = |archive: &ArchiveStatus| archive.get_position_in(generation).is_none();
+        let empty_archives = archives.iter().enumerate().filter(|(_, archive)| archive.as_ref().is_some_and(is_empty));
+        let obstacles =
+            [absent_origins, empty_archives.map(|(index, _)| Obstacle::EmptyArchive(index)).collect()].concat();
+        if obstacles.is_empty() { Ok(()) } else { Err(Step::Wait([absent_replicas, obstacles].concat())) }
+    }
+
+    /// A follower counts only if its leader has not answered.
+    fn has_leader(&self) -> bool {
+        self.list_answers().any(|(index, position)| {
             position
                 .leader
                 .is_some_and(|leader| leader == index || self.replicas.get(leader).is_some_and(Option::is_none))
-        });
-        // A new timeline would interrupt a cluster that serves.
-        let must_wait = (has_active_majority || has_leader && !absent_replicas.is_empty()) && !is_fresh;
-        let witness_obstacle =
-            timeline.witness.filter(|&witness| !self.is_witness_removed(witness)).map(describe_witness);
-        if must_wait || absent_replicas.len() > minority_count.min(1) {
-            return Err(Step::Wait(witness_obstacle.into_iter().chain(absent_replicas).collect()));
-        }
-        let archives = self.get_archives()?;
-        self.wait_for_all(Vec::from_iter(witness_obstacle))?;
-        self.check_archive_generations(generation)?;
-        if self.list_members(generation).count() + absent_replicas.len() < replica_count {
-            return Err(Step::Wait(Vec::new()));
-        }
+        })
+    }
 
-        let is_majority_replaced =
-            self.list_members(generation).filter(|own| own.lineage.is_replaced).count() > minority_count;
-        let positions = archives.iter().map(|archive| archive.as_ref().map(|own| own.get_position_in(generation)));
-        let obstacles = positions.clone().zip(0..).filter_map(|(position, index)| match position {
-            None => Some(Obstacle::AbsentOrigin(index)),
-            Some(None) => (!absent_replicas.is_empty()).then_some(Obstacle::EmptyArchive(index)),
-            Some(Some(_)) => None,
-        });
-        let archive_obstacles = Vec::from_iter(obstacles);
-        let is_complete = absent_replicas.is_empty() && archive_obstacles.is_empty();
-        if !absent_replicas.is_empty() && (is_majority_replaced || archives.is_empty()) {
-            return Err(Step::Wait(absent_replicas));
-        } else if !archive_obstacles.is_empty() && (is_majority_replaced || !absent_replicas.is_empty()) {
-            return Err(Step::Wait([absent_replicas, archive_obstacles].concat()));
-        }
+    fn is_majority_replaced(&self, generation: &Generation) -> bool {
+        self.list_members(generation).filter(|position| position.lineage.is_replaced).count() > self.count_minority()
+    }
 
-        let longest = positions.enumerate().filter_map(|(index, position)| Some((to_log_id(position??), index))).max();
-        let longest = longest.filter(|&(log_id, _)| Some(log_id) > self.find_floor(generation).last_log_id);
-        let is_lossy =
-            !absent_replicas.is_empty() || is_majority_replaced || longest.is_some() || timeline.witness.is_some();
-        let timelines =
-            archives.iter().flatten().filter(|own| own.get_position_in(generation).is_some()).map(|own| own.timeline);
-        let is_outdated = timelines.clone().any(|id| id > timeline.id) || is_lossy && timeline.lossy_id != timeline.id;
-        if !is_fresh || is_outdated && !has_active_majority {
-            return Err(Step::CreateTimeline {
-                timeline: self.create_timeline(timeline.lossy_id, is_lossy),
-                is_complete,
-            });
-        } else if participants.count() + absent_replicas.len() < replica_count || is_outdated {
-            return Err(Step::Wait(absent_replicas));
-        } else if timelines.clone().any(|id| id < timeline.id) && !absent_replicas.is_empty() {
-            return Err(Step::RaiseArchiveTimelines);
-        }
-        longest.map_or(Ok(()), |(_, origin_index)| Err(Step::ReplayArchive { origin_index }))
+    fn count_minority(&self) -> usize {
+        (self.replicas.len() - 1) / 2
     }
 
     /// Returns whether the operator has removed one side of the conflict.
@@ -333,7 +358,7 @@ impl Poll {
     fn check_archive_generations(&self, generation: &Generation) -> Decision<()> {
         let has_conflict = |own: &Option<ArchiveStatus>| own.as_ref().is_some_and(|own| own.conflicts_with(generation));
         let origin_index = self.get_archives()?.iter().position(has_conflict);
-        self.wait_for_all(Vec::from_iter(origin_index.map(Obstacle::ArchiveConflict)))
+        wait_for_all(Vec::from_iter(origin_index.map(Obstacle::ArchiveConflict)))
     }
 
     fn create_timeline(&self, previous_lossy_id: u64, is_lossy: bool) -> Timeline {
@@ -361,10 +386,6 @@ impl Poll {
         })
     }
 
-    fn wait_for_all(&self, obstacles: Vec<Obstacle>) -> Decision<()> {
-        if obstacles.is_empty() { Ok(()) } else { Err(Step::Wait(obstacles)) }
-    }
-
     fn get_archives(&self) -> Decision<&[Option<ArchiveStatus>]> {
         self.archives.as_deref().ok_or(Step::PollArchives)
     }
@@ -381,10 +402,20 @@ impl Poll {
         self.replicas.iter().flatten().filter(move |position| position.lineage.get_generation_id() == Some(id))
     }
 
+    /// Lists the replicas in this replica's timeline.
+    fn list_participants(&self, generation: &Generation) -> impl Iterator<Item = &ReplicaPosition> {
+        let id = self.get_own().lineage.timeline.id;
+        self.list_members(generation).filter(move |position| position.lineage.timeline.id == id)
+    }
+
     fn list_absent_replicas(&self) -> impl Iterator<Item = Obstacle> {
         let absent_replicas = self.replicas.iter().zip(0..).filter(|(position, _)| position.is_none());
         absent_replicas.map(|(_, index)| Obstacle::AbsentReplica(ReplicaIndex(index)))
     }
+}
+
+fn wait_for_all(obstacles: Vec<Obstacle>) -> Decision<()> {
+    if obstacles.is_empty() { Ok(()) } else { Err(Step::Wait(obstacles)) }
 }
 
 fn wait_for(obstacle: Obstacle) -> Step {

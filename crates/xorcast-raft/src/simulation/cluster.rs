@@ -142,6 +142,11 @@ impl Cluster {
         self.lock_state().replicas.values().cloned().collect()
     }
 
+    /// Counts the replicas that have confirmed a write after `last_write`.
+    pub fn count_confirming_replicas(&self, last_write: u64) -> usize {
+        self.lock_state().last_confirmed.values().filter(|&&write| write > last_write).count()
+    }
+
     pub fn get_archive(&self, index: usize) -> Option<(Arc<Archive>, Lifetime)> {
         self.lock_state().archives.get(&index).cloned()
     }

@@ -68,8 +68,10 @@ impl Scenario {
             self.inject_faults(fault_count).await;
             self.check_recovery_without_one_server().await?;
             self.check_full_recovery().await?;
-            if self.random.u8(..6) == 0 {
-                self.restore_cluster().await?;
+            match self.random.u8(..6) {
+                0 => self.restore_cluster().await?,
+                1 => self.check_power_failure().await?,
+                _ => {}
             }
         }
         if self.random.u8(..3) == 0 { self.roll_back_all_replicas().await } else { Ok(()) }
@@ -211,17 +213,35 @@ impl Scenario {
         }
         self.record_event("recoveries without one server", absent_server);
         let last_write = cluster.lock_state().last_write;
-        let has_confirmed = || cluster.lock_state().last_confirmed.values().any(|&write| write > last_write);
+        let has_confirmed = || cluster.count_confirming_replicas(last_write) > 0;
         self.wait_until(&format!("a confirmation without {absent_server:?}"), has_confirmed).await
+    }
+
+    /// All hosts but one boot within seconds, on intact disks. Each running replica then confirms writes.
+    async fn check_power_failure(&mut self) -> Result<(), String> {
+        let (cluster, mut servers) = (self.cluster.clone(), self.cluster.list_servers());
+        servers.iter().for_each(|&server| cluster.reboot_host(server));
+        self.random.shuffle(&mut servers);
+        let (absent_server, last_write) = (servers.pop().unwrap(), cluster.lock_state().last_write);
+        self.record_event("power failures", absent_server);
+        for server in servers {
+            self.pause_randomly(1000).await;
+            cluster.start_server(server);
+        }
+        let expected_count = cluster.list_replicas().len();
+        let has_recovered = || cluster.count_confirming_replicas(last_write) == expected_count;
+        self.wait_until(&format!("every replica's confirmation without {absent_server:?}"), has_recovered).await?;
+        self.check_full_recovery().await
     }
 
     /// Every replica confirms a new write, and every archive then has all confirmed writes.
     async fn check_full_recovery(&mut self) -> Result<(), String> {
         self.end_faults(None);
         let (cluster, last_write) = (self.cluster.clone(), self.cluster.lock_state().last_write);
-        let count_confirming =
-            || cluster.lock_state().last_confirmed.values().filter(|&&write| write > last_write).count();
-        self.wait_until("a confirmation by every replica", || count_confirming() == cluster.replica_count).await?;
+        self.wait_until("a confirmation by every replica", || {
+            cluster.count_confirming_replicas(last_write) == cluster.replica_count
+        })
+        .await?;
         let node = cluster.list_replicas().remove(0).node;
         let expected = cluster.lock_state().confirmed_writes.clone();
         let (generation, confirmed) =
