@@ -62,7 +62,7 @@ impl<A: Application> RaftNode<A> {
                 Step::Wait(_) | Step::PollArchives => {}
                 Step::RefuseEmptyCluster { evidence } => return Err(self.refuse_empty_cluster(&evidence)),
                 Step::CreateGeneration(generation, timeline) => {
-                    self.create_generation(machine, generation, timeline).await?
+                    self.create_generation(machine, *generation, timeline).await?
                 }
                 Step::AbandonLog => {
                     tracing::warn!("the data directory is of a generation that has been replaced");
@@ -71,7 +71,7 @@ impl<A: Application> RaftNode<A> {
                     };
                     return self.log_store.update_lineage(abandon).await.map(|()| false);
                 }
-                Step::EnterGeneration(generation, timeline) => self.enter_generation(generation, timeline).await?,
+                Step::EnterGeneration(generation, timeline) => self.enter_generation(*generation, timeline).await?,
                 Step::CreateTimeline { is_complete: false, .. }
                     if incomplete_since.get_or_insert_with(Instant::now).elapsed() < ABSENCE_DELAY => {}
                 Step::CreateTimeline { timeline, .. } => {
