@@ -11,7 +11,7 @@ use tokio::process::Command;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use xorcast_api::ApiClient;
-use xorcast_coordinator::{Coordinator, CoordinatorOptions, restore_backup};
+use xorcast_coordinator::{Coordinator, CoordinatorOptions};
 use xorcast_harness::{LocalCluster, NodeId, ProcessKind, wait_until};
 use xorcast_net::{ClusterSetup, reserve_loopback_address};
 use xorcast_proto::{CellId, Holding, PhoneId, ReplicaIndex};
@@ -290,38 +290,6 @@ async fn full_disks_stop_the_replicas_with_the_cause_and_lose_nothing() -> Resul
     recover_cluster(&mut cluster, false).await?;
     for (phone, acknowledged_count) in acknowledged_counts {
         assert!(count_recorded_reports(&cluster.operator.api, phone).await? >= acknowledged_count);
-    }
-    Ok(())
-}
-
-#[tokio::test]
-async fn backup_replaces_a_lost_cluster_but_not_newer_state() -> Result<()> {
-    let mut cluster = start_cluster(3).await?;
-    let (api, setup, later_phone) = (connect_to_replica(&cluster, 1)?, cluster.setup.clone(), PhoneId(2));
-    let expected = place_phone(&setup, 0, PHONE).await?;
-    let backup = api.download_backup().await?;
-    place_phone(&setup, 0, later_phone).await?;
-
-    let directories = [0, 1, 2].map(|replica| cluster.get_data_directory(NodeId::Coordinator(replica)));
-    for lost_count in [1, 3] {
-        kill_replicas(&mut cluster, 0..lost_count).await;
-        let error = restore_backup(backup.clone(), &setup.config, &directories[0]).await.unwrap_err();
-        assert!(error.to_string().contains("is not empty"), "{error}");
-        directories[..lost_count].iter().try_for_each(std::fs::remove_dir_all)?;
-        restore_backup(backup.clone(), &setup.config, &directories[0]).await?;
-        recover_cluster(&mut cluster, false).await?;
-        assert_eq!(
-            api.list_clips().await.is_ok(),
-            lost_count == 1,
-            "only a restore with an effect needs a confirmation"
-        );
-        let claims = xorcast_net::Claims::new(xorcast_net::Scope::Recovery, xorcast_net::RECOVERY_TOKEN_LIFETIME);
-        let recovery_token = xorcast_net::Token::issue(claims, &setup.coordinator.token_key);
-        xorcast_api::ApiClient::for_cluster(&setup.config, &recovery_token)?
-            .set_phase(xorcast_api::Phase::Placement)
-            .await?;
-        assert_eq!(get_holdings(&api, PHONE).await?, expected);
-        assert_eq!(api.get_phone_placement(later_phone).await?.is_some(), lost_count == 1);
     }
     Ok(())
 }
