@@ -105,6 +105,7 @@ async fn any_majority_has_every_acknowledged_report_after_sigkill_of_all_replica
 }
 
 /// Replicas 0 and 1 commit a report that replica 2 lacks. Then replica 1 loses it, and starts with replica 2 alone.
+/// They must wait while the origin is down, and its archive then replaces the answer of replica 0.
 async fn check_replica_with_lost_writes(has_old_copy: bool) -> Result<()> {
     let mut cluster = start_cluster(3).await?;
     let directory = cluster.get_data_directory(NodeId::Coordinator(1));
@@ -114,6 +115,7 @@ async fn check_replica_with_lost_writes(has_old_copy: bool) -> Result<()> {
     let expected = place_phone(&cluster.setup, 0, PHONE).await?;
 
     kill_replicas(&mut cluster, [0, 1]).await;
+    cluster.kill_node(NodeId::Origin(0)).await;
     for (bytes, path) in old_files {
         if has_old_copy { std::fs::write(path, bytes) } else { std::fs::remove_file(path) }?;
     }
@@ -123,6 +125,8 @@ async fn check_replica_with_lost_writes(has_old_copy: bool) -> Result<()> {
         assert!(!cluster.operator.api.get_replica_status(ReplicaIndex(replica)).await?.is_ready);
     }
 
+    cluster.recover_node(NodeId::Origin(0)).await?;
+    assert_eq!(get_holdings(&connect_to_replica(&cluster, 2)?, PHONE).await?, expected);
     recover_cluster(&mut cluster, false).await?;
     kill_replicas(&mut cluster, [0]).await;
     assert_eq!(get_holdings(&connect_to_replica(&cluster, 1)?, PHONE).await?, expected);
