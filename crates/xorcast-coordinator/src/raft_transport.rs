@@ -123,3 +123,40 @@ async fn receive_request(reader: &mut MessageReader, writer: &mut MessageWriter)
         interval_start.get_or_insert_with(Instant::now);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tokio::sync::watch;
+    use xorcast_net::{ClusterSetup, ReplicaAcceptor, Topology, accept_connection};
+    use xorcast_proto::VenueParameters;
+
+    use super::*;
+    use crate::peers::{Greeting, MAX_PEER_MESSAGE_BYTES};
+
+    #[tokio::test]
+    async fn abandoned_request_is_transferred_only_if_it_is_not_cancellable() {
+        let setup =
+            ClusterSetup::generate(VenueParameters::reference(50), Topology::allocate_loopback(3, 1, 40).unwrap())
+                .unwrap();
+        let (configs, identity) = (watch::Sender::new(Arc::new(setup.config.clone())), &setup.coordinator.tls);
+        let peers = Peers::new(configs.subscribe(), identity, ReplicaIndex(0)).unwrap();
+        let listener = setup.config.coordinators[1].peer_address.listen().unwrap();
+        let acceptor = ReplicaAcceptor::new(&setup.config, identity).unwrap();
+        for is_cancellable in [true, false] {
+            // It exceeds the sockets' buffers.
+            let request = PeerRequest { bytes: vec![0; 64 << 20].into(), timeout: IDLE_TIMEOUT, is_cancellable };
+            let accept_greeting = async {
+                let mut connection =
+                    acceptor.accept(accept_connection(&listener).await.0, MAX_PEER_MESSAGE_BYTES).await.unwrap();
+                connection.0.receive::<Greeting>().await.map(|_| connection).unwrap()
+            };
+            let (mut reader, _writer) = tokio::select! {
+                result = peers.send_request(ReplicaIndex(1), request) => panic!("{result:?}"),
+                connection = accept_greeting => connection,
+            };
+            assert_eq!(reader.receive::<Request>().await.is_err(), is_cancellable);
+        }
+    }
+}

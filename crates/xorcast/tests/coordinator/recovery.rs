@@ -10,10 +10,10 @@ use tokio::io::AsyncReadExt;
 use tokio::process::Command;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use xorcast_api::ApiClient;
+use xorcast_api::{ApiClient, ApiError};
 use xorcast_coordinator::{Coordinator, CoordinatorOptions};
 use xorcast_harness::{LocalCluster, NodeId, ProcessKind, wait_until};
-use xorcast_net::{ClusterSetup, reserve_loopback_address};
+use xorcast_net::{ClusterSetup, Scope, reserve_loopback_address};
 use xorcast_proto::{CellId, Holding, PhoneId, ReplicaIndex};
 use xorcast_workload::PartitionDirection;
 
@@ -295,6 +295,23 @@ async fn full_disks_stop_the_replicas_with_the_cause_and_lose_nothing() -> Resul
     for (phone, acknowledged_count) in acknowledged_counts {
         assert!(count_recorded_reports(&cluster.operator.api, phone).await? >= acknowledged_count);
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn replica_that_restarts_without_a_majority_rejects_a_revoked_token() -> Result<()> {
+    let mut cluster = start_cluster(3).await?;
+    let token = cluster.setup.issue_token(Scope::Operator);
+    connect_to_replica(&cluster, 0)?.revoke_token(token.read_unverified_claims()?.id).await?;
+    kill_replicas(&mut cluster, 0..3).await;
+    start_replicas(&mut cluster, [0]).await?;
+
+    let api = ApiClient::for_cluster(&cluster.setup.config, &token)?;
+    let get_status = || api.get_replica_status(ReplicaIndex(0));
+    wait_until("an answer", TIMEOUT, || async { Ok(!matches!(get_status().await, Err(ApiError::Unavailable { .. }))) })
+        .await?;
+    let error = get_status().await.err().context("the replica accepts the revoked token")?;
+    assert!(error.to_string().contains("revoked"), "{error}");
     Ok(())
 }
 
