@@ -6,6 +6,7 @@ const FUNCTIONS: &str = r#"
     get_directory() { echo hosts/coordinator-$1/coordinator-$1; }
     kill_replicas() { for index; do kill -KILL ${pids[coordinator-$index]}; wait ${pids[coordinator-$index]} || true; done; }
     start_replicas() { for index; do start_server coordinator-$index; done; }
+    stop_origins() { for index; do stop_process ${pids[origin-$index]}; done; }
     restore_replica() {
         xorcast restore --config hosts/coordinator-$1/cluster.toml --data-directory $(get_directory $1) "${@:2}" || return
         for index in 0 1 2; do (( index == $1 )) || cp hosts/coordinator-$1/cluster.toml hosts/coordinator-$index; done
@@ -58,7 +59,7 @@ async fn directories_of_an_abandoned_history_are_set_aside_even_as_a_majority() 
     run_history_script(&format!("{ABANDON_HISTORY}{script}")).await;
 }
 
-/// `roll_back` gives replica 1 a directory that lacks a write, which only replica 0 then has.
+/// `roll_back` gives replica 1 a directory that lacks a write, which only replica 0 and the stopped origins then have.
 async fn check_rollback(prepare_rollback: &str, roll_back: &str) {
     run_history_script(&format!(
         r#"
@@ -68,12 +69,13 @@ async fn check_rollback(prepare_rollback: &str, roll_back: &str) {
         start_replicas 1; check_catalogs lineup
         kill_replicas 2
         publish_clip goal
-        kill_replicas 0 1
+        kill_replicas 0 1; stop_origins 0 1
         {roll_back}
         start_replicas 1 2
-        wait_for_status 'Problem: Replica 1 .* cannot vote until replica 0 answers|^[12] .*leader'
+        wait_for_status 'Problem: Replica 1.* waiting for replica 0|^[12] .*leader'
         expect_error 'no majority' xorcast status
         start_replicas 0; check_catalogs goal lineup
+        for index in 0 1; do start_server origin-$index; done; wait_for_servers
 
         # A plain restart needs only a majority again.
         kill_replicas 0 1 2; start_replicas 1 2; publish_clip save
@@ -114,15 +116,15 @@ async fn replacement_of_the_replica_with_the_longest_log_ends_the_wait_for_that_
         kill_replicas ${followers[@]}
         # The read appends an entry that only the leader stores.
         call_api --max-time 0.3 ${replica_urls[leader]}/v1/clips || true
-        kill_replicas $leader
+        kill_replicas $leader; stop_origins 0 1
         rm hosts/*/*/start-marker
         start_replicas ${followers[@]}
         for index in ${followers[@]}; do
-            wait_until "call_api ${replica_urls[index]}/v1/replica-status | grep -o 'until replica $leader answers'"
+            wait_until "call_api ${replica_urls[index]}/v1/replica-status | grep -o 'waiting for replica $leader'"
         done
         start_replicas $leader
         for index in ${followers[@]}; do
-            while call_api ${replica_urls[index]}/v1/replica-status | grep 'cannot vote' > /dev/null; do :; done
+            while call_api ${replica_urls[index]}/v1/replica-status | grep 'waiting for replica' > /dev/null; do :; done
         done
         kill_replicas $leader; rm -r $(get_directory $leader); start_replicas $leader
         check_catalogs lineup

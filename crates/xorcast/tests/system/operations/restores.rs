@@ -5,7 +5,6 @@ use super::histories::run_history_script;
 const FUNCTIONS: &str = r#"
     destroy_replicas() { kill_replicas 0 1 2; rm -r hosts/coordinator-?/coordinator-?; }
     restore_cluster() { destroy_replicas; restore_replica "$@"; start_replicas 0 1 2; }
-    stop_origins() { for index; do stop_process ${pids[origin-$index]}; done; }
     wait_for_archives() { wait_for_status 'Archive lag: +0 log entries at origin 0, 0 log entries at origin 1'; }
     archive_options='--archive 0=hosts/origin-0/origin-0 --archive 1=hosts/origin-1/origin-1'
     move_server() {
