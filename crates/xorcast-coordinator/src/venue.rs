@@ -46,7 +46,7 @@ impl SharedVenue {
         drop(self.update_state(|state| std::mem::replace(state, new_state)));
     }
 
-    fn update_state<T>(&self, update: impl FnOnce(&mut VenueState) -> T) -> T {
+    pub fn update_state<T>(&self, update: impl FnOnce(&mut VenueState) -> T) -> T {
         let mut state = self.state.write();
         let result = update(&mut state);
         *self.command_level.lock() = state.get_command_level();

@@ -9,6 +9,7 @@
 //! | Content IDs | phones' caches and listings | past the time since the last skip |
 //! | Version numbers | phones, apps' URLs | the next content ID, which no version number exceeds |
 //!
+//! A restore also continues after the values in the archives that it has read.
 //! Each phone enrols and reports again when the allocation revision changes, which restores its role and its records.
 //! Planners' epochs derive from the time, and Raft's terms and indexes are the Raft layer's concern.
 
@@ -61,6 +62,14 @@ impl VenueState {
     /// Returns whether `content` was published before the last skip of content IDs.
     pub(super) fn is_content_restored(&self, content: ContentId) -> bool {
         self.restoration.skipped_at.0 > 0 && content.0 < self.catalog.min_version
+    }
+
+    /// Continues after the identifiers of `discarded`, a state that a restore replaces. They can be ahead of the time.
+    pub fn skip_identifiers_of(&mut self, discarded: &Self) {
+        self.catalog.next_content = self.catalog.next_content.max(discarded.catalog.next_content);
+        self.restoration.skipped_at = self.restoration.skipped_at.max(discarded.restoration.skipped_at);
+        self.allocation.revision = self.allocation.revision.max(discarded.allocation.revision);
+        self.write_revisions.latest = self.write_revisions.latest.max(discarded.write_revisions.latest);
     }
 
     /// See [`crate::Command::BeginHistory`].

@@ -38,7 +38,6 @@ pub struct RestorePlan {
     pub config: ClusterConfig,
     is_cluster_running: bool,
     log: ReplayedLog<SharedVenue>,
-    revoked_token_ids: BTreeSet<u64>,
     statuses: Vec<ArchiveStatus>,
 }
 
@@ -109,7 +108,17 @@ impl RestorePlan {
             // Phones and absent servers can run a revision that the restore loses, and follow only a later one.
             config.revision = (config.revision + 1).max(get_timestamp().0 / 1_000_000);
         }
-        Ok(Self { summary, losses, config, is_cluster_running, log, revoked_token_ids, statuses })
+        let mut commands = vec![Command::AddRevocations(revoked_token_ids.into_iter().collect())];
+        if config.revision > log.application.read_state().get_config().revision {
+            let config = StoredConfig { revision: config.revision, text: config.to_toml() };
+            commands.push(Command::SetConfig { config, needs_allocation: true });
+        }
+        // This also converts the state of an earlier format.
+        log.application.apply_commands(&commands);
+        for (_, archive) in &readable {
+            log.application.update_state(|state| state.skip_identifiers_of(&archive.log.application.read_state()));
+        }
+        Ok(Self { summary, losses, config, is_cluster_running, log, statuses })
     }
 
     /// Fails if [`Self::write_directory`] would.
@@ -125,12 +134,6 @@ impl RestorePlan {
     /// Creates the data directory from which the cluster starts a new generation.
     pub fn write_directory(self, data_directory: &Path) -> io::Result<()> {
         self.check_target(data_directory)?;
-        let mut commands = vec![Command::AddRevocations(self.revoked_token_ids.into_iter().collect())];
-        if self.config.revision > self.log.application.read_state().get_config().revision {
-            let config = StoredConfig { revision: self.config.revision, text: self.config.to_toml() };
-            commands.push(Command::SetConfig { config, needs_allocation: true });
-        }
-        self.log.application.apply_commands(&commands);
         self.log.write_directory(data_directory, ClusterIdentity::new(&self.config), &self.statuses, get_timestamp())
     }
 }
