@@ -127,7 +127,7 @@ async fn failures_raise_alerts_with_remedies_and_totals_survive_them() -> Result
     browser.wait_for_texts(&["out of date. Last update", "no coordinator replica answered", totals]).await?;
     std::fs::remove_dir_all(cluster.get_data_directory(NodeId::Coordinator(0)))?;
     cluster.recover_node(NodeId::Coordinator(0)).await?;
-    browser.wait_for_texts(&["out of date", "cannot vote until replica 1 answers", "Start replica 1", totals]).await?;
+    browser.wait_for_texts(&["out of date", "cannot vote: waiting for replica 1", "Start replica 1", totals]).await?;
 
     for kind in [ProcessKind::Coordinator, ProcessKind::Origin, ProcessKind::Radio] {
         cluster.recover_nodes(kind, false).await?;

@@ -279,7 +279,7 @@ async fn status_names_the_remedy_while_a_replica_waits_for_a_lost_one() {
     run_cluster_script(
         r#"
         start_cluster
-        stop_process ${replica_pids[1]}; stop_process ${replica_pids[2]}
+        stop_process ${replica_pids[1]}; stop_process ${replica_pids[2]}; stop_process ${origin_pids[1]}
         rm -r coordinator-1/start-marker coordinator-2
         start_replica 1
         wait_for_status 'Remedy: +Start replica 2.* empty data directory'
