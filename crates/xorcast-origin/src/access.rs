@@ -23,6 +23,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const ORIGIN_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A replica's answer counts toward the majority for this long after the request.
 pub const POLICY_LIFETIME: Duration = Duration::from_secs(3);
+/// A cluster that cannot have lost a write ignores returned revocations, and each attempt costs it a log entry.
+const REVOCATION_RETURN_INTERVAL: Duration = Duration::from_secs(10);
 /// One token ID per line, within the data directory.
 const REVOCATIONS_FILE: &str = "revoked-tokens";
 
@@ -182,8 +184,11 @@ impl AccessControl {
                 let policy = lock_mutex(&self.policy);
                 policy.phase.is_some() && policy.revoked_token_ids.len() > policy.recorded_count
             };
-            if has_unrecorded_id && let Err(error) = api.send_origin_revocations(&self.list_revoked_token_ids()).await {
-                tracing::debug!(%error, "cannot send the revocations that the cluster lacks");
+            if has_unrecorded_id {
+                match api.send_origin_revocations(&self.list_revoked_token_ids()).await {
+                    Ok(()) => tokio::time::sleep(REVOCATION_RETURN_INTERVAL).await,
+                    Err(error) => tracing::debug!(%error, "cannot send the revocations that the cluster lacks"),
+                }
             }
         }
     }
