@@ -5,6 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::time::timeout;
 use xorcast_proto::{CoordinatorMessage, PhoneId};
 
 use crate::context::Context;
@@ -15,14 +16,24 @@ const STAFF_TIMEOUT: Duration = Duration::from_secs(2);
 const PLACEMENT_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Returns whether everything that this replica has applied is confirmed within the timeout of staff writes.
+///
+/// The replicas usually confirm a write just before an archive has it. A restore would lose it then, and unlike a phone,
+/// nobody repeats it. So while an origin runs, all replicas suffice only after the timeout.
 pub async fn confirm_staff_write(context: &Context) -> bool {
-    tokio::time::timeout(STAFF_TIMEOUT, context.raft.wait_for_confirmation()).await.is_ok()
+    let (index, raft) = (context.raft.get_applied_index(), &context.raft);
+    let has_running_origin = context.venue.read_state().get_origin_health().iter().any(|origin| origin.is_alive)
+        || context.origin_survey.lock().list_samples().next().is_some();
+    _ = match has_running_origin {
+        true => timeout(STAFF_TIMEOUT, raft.wait_for_archive()).await,
+        false => timeout(STAFF_TIMEOUT, raft.wait_for_confirmation()).await,
+    };
+    raft.get_confirmed_index() >= index
 }
 
 /// Sends `phone` the acknowledgment of its report `sequence`, which this replica has applied.
 pub fn acknowledge_placement(context: Arc<Context>, phone: PhoneId, sequence: u64) {
     tokio::spawn(async move {
-        let confirmation = tokio::time::timeout(PLACEMENT_TIMEOUT, context.raft.wait_for_confirmation());
+        let confirmation = timeout(PLACEMENT_TIMEOUT, context.raft.wait_for_confirmation());
         let is_unconfirmed = confirmation.await.is_err();
         context.send_to_phone(phone, &CoordinatorMessage::PlacementRecorded { sequence, is_unconfirmed });
     });

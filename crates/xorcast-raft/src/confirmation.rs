@@ -23,11 +23,25 @@ pub struct Confirmation {
     pub archives: Vec<Option<LogId>>,
 }
 
+impl Confirmation {
+    fn get_archived(&self) -> Option<LogId> {
+        self.archives.iter().copied().max().flatten()
+    }
+}
+
 impl<A: Application> RaftNode<A> {
     /// Waits until everything that this replica has applied is confirmed, for as long as that takes.
     pub async fn wait_for_confirmation(&self) {
         let (index, mut receiver) = (self.get_applied_index(), self.network.confirmation.subscribe());
         _ = receiver.wait_for(|confirmation| confirmation.log_id.is_some_and(|log_id| log_id.index >= index)).await;
+    }
+
+    /// Like [`Self::wait_for_confirmation`], but only an archive counts, so that a restore has the entries too.
+    pub async fn wait_for_archive(&self) {
+        let (index, mut receiver) = (self.get_applied_index(), self.network.confirmation.subscribe());
+        _ = receiver
+            .wait_for(|confirmation| confirmation.get_archived().is_some_and(|log_id| log_id.index >= index))
+            .await;
     }
 
     pub fn get_confirmed_index(&self) -> u64 {
@@ -55,13 +69,14 @@ impl<A: Application> RaftNode<A> {
 
     pub(crate) fn record_confirmation(&self, update: Confirmation) {
         self.network.confirmation.send_if_modified(|confirmation| {
+            let is_archived = update.get_archived() > confirmation.get_archived();
             confirmation.archives = update.archives;
             let has_advanced = update.log_id > confirmation.log_id;
             if has_advanced {
                 confirmation.log_id = update.log_id;
                 self.log_store.update_progress(|progress| progress.confirmed = progress.confirmed.max(update.log_id));
             }
-            has_advanced
+            has_advanced || is_archived
         });
     }
 

@@ -52,6 +52,9 @@ impl RestorePlan {
         let Sources { mut config, known_configs, archives, bypassed_archives, is_cluster_running } =
             read_sources(&options, known_configs).await?;
         options.secrets.check_keys(&config).map_err(io::Error::other)?;
+        if let Some(backup) = &backup {
+            check_state(&backup.application.read_state(), &config).map_err(io::Error::other)?;
+        }
 
         let (mut summary, mut losses, mut readable) = (Vec::new(), Vec::new(), Vec::new());
         for (index, archive) in archives.into_iter().enumerate() {

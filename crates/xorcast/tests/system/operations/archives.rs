@@ -233,3 +233,19 @@ async fn only_the_coordinators_key_reads_an_archive_and_only_an_origin_the_log()
     )
     .await;
 }
+
+/// All replicas have the write at once, and the paused origins only later.
+#[tokio::test]
+async fn answer_to_a_write_waits_for_the_archive_of_a_running_origin() {
+    run_restore_script(
+        r#"
+        publish_clip foul
+        kill -STOP ${pids[origin-0]} ${pids[origin-1]}
+        seconds=$(call_api --json '["foul"]' -D headers.txt -o /dev/null -w '%{time_total}' ${replica_urls[0]}/v1/takedowns)
+        kill -CONT ${pids[origin-0]} ${pids[origin-1]}
+        (( ${seconds%.*} >= 2 )); grep -i 'xorcast-confirmed: true' headers.txt
+        publish_clip goal; restore_cluster 0; confirm_restore live; check_catalogs goal
+        "#,
+    )
+    .await;
+}
