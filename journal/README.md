@@ -7,30 +7,22 @@ The testers' scripts that these files mention are not in the repository.
 ## Open
 
 - [Accepted requests are late when all replicas suddenly starve](bugs/all-replicas-starved.md)
-- [A change after a restore without origins drops the lost settings that they remember](bugs/change-after-restore-drops-lost-settings.md)
 - [A suspended request whose connection closes can lose its capacity](bugs/closed-connection-ends-reservation.md)
 - [A changing crowd reduces the redundancy of a cell](bugs/crowd-turnover-unbalances-placement.md)
 - [The playlist of an MPEG-TS clip from an earlier release is partly an estimate during the download](bugs/earlier-transport-stream-estimate.md)
-- [A phone that enrols before any origin has returned loses its layouts](bugs/enrolment-before-origin-reverts-layouts.md)
 - [Requests that are accepted during the fill in `placement` can be late](bugs/fills-delay-accepted-requests.md)
 - [A sharer can start one order after its data directory was deleted](bugs/first-order-after-directory-deletion.md)
 - [Fills that began in `placement` stay outside the cap after `phase live`](bugs/free-fills-outlast-kickoff.md)
-- [A directory from a time of fast clocks can displace a restore at which no origin ran](bugs/future-history-without-origins.md)
 - [An idle phone without a radio link can miss catalog changes for a minute](bugs/idle-phone-without-radio-misses-catalog.md)
 - [Two full fault tests with mass crashes fail on four cores](bugs/mass-crash-delays-refusals.md)
 - [A seek in an MPEG-TS clip with open groups of pictures hangs](bugs/open-gop-seek-hangs.md)
 - [A phone whose opt-out is still in the network gets orders](bugs/order-after-opt-out.md)
-- [An outdated origin that returns during a match stops a radio that has moved since](bugs/outdated-origin-stops-moved-radio.md)
 - [Overdue requests of slow phones make every cell refuse](bugs/overdue-request-blocks-admission.md)
 - [Eight overloaded workloads serve less than their tests' first floors](bugs/overloaded-workload-shares.md)
 - [A phone's own fill makes its accepted request late](bugs/own-fill-delays-request.md)
 - [Poster reads make an accepted request late](bugs/posters-delay-accepted-request.md)
 - [Relays with slow transmitters make requests late](bugs/relay-with-slow-radio.md)
 - [Relays that reach no origin make requests late](bugs/relay-without-origin.md)
-- [After a restore, clips keep the layouts of a lost catalog](bugs/restore-adopts-layouts-of-lost-catalog.md)
-- [A restore during a partly installed rotation forms no cluster](bugs/restore-during-rotation.md)
-- [`status` does not name the posters, titles and other writes that a restore undoes](bugs/restore-undoes-unnamed-writes.md)
-- [After a reboot of all replicas on earlier disk images, the old state is served while the origins are down](bugs/rollback-without-origins.md)
 - [A sharer that is suspended for under 5 s can transmit after `peering off`](bugs/short-suspension-outlasts-peering.md)
 - [Slow and damaged storage can still be accepted as a cache hit](bugs/slow-cache-check-without-readmission.md)
 - [A slow phone receives up to two copies of its clip, and is late](bugs/slow-downlink-gets-duplicates.md)
@@ -57,6 +49,7 @@ The testers' scripts that these files mention are not in the repository.
 - [An accepted request failed on the cache of another cluster](bugs/cache-of-another-cluster.md)
 - [Requests were accepted under a cap that cannot send a piece](bugs/cap-below-one-piece.md)
 - [Posters failed while one replica was paused](bugs/catalog-read-failover.md)
+- [A change after a restore without origins drops the lost settings that they remember](bugs/change-after-restore-drops-lost-settings.md)
 - [A change of the configuration overwrote the edits of an outdated file](bugs/change-overwrites-outdated-edits.md)
 - [`check` passed a second above the origins' cap](bugs/check-misses-second-over-cap.md)
 - [Departing phones kept a cell on its standby without a limit](bugs/churn-keeps-cell-on-standby.md)
@@ -112,6 +105,7 @@ The testers' scripts that these files mention are not in the repository.
 - [Replicas that all started on empty directories displaced the real ones](bugs/empty-cluster-displaces-state.md)
 - [An empty cluster beside used origins fixed its layouts before any phone had enrolled](bugs/empty-cluster-freezes-layouts.md)
 - [Replicas whose files were at revision 0 began an empty cluster beside running origins](bugs/empty-cluster-ignores-origins.md)
+- [A phone that enrols before any origin has returned loses its layouts](bugs/enrolment-before-origin-reverts-layouts.md)
 - [A sharer's evicted clips exceeded the storage limit](bugs/evicted-clips-exceed-limits.md)
 - [An evicted copy could supply less than admission had counted on](bugs/evicted-copy-supplies-less.md)
 - [Admission counts on pieces that phones are about to evict](bugs/eviction-after-admission.md)
@@ -139,6 +133,7 @@ The testers' scripts that these files mention are not in the repository.
 - [Requests were late without a fault when no relay buffer was free](bugs/full-relay-buffers.md)
 - [Nearly full sharers delete requested copies together](bugs/full-sharers-delete-requested-copies.md)
 - [A directory from a time of fast clocks displaced a later restore](bugs/future-history-displaces-restore.md)
+- [A directory from a time of fast clocks can displace a restore at which no origin ran](bugs/future-history-without-origins.md)
 - [After a brief clock fault, one old directory replaced two current ones](bugs/future-term-history.md)
 - [The gateway served another clip for a taken-down ID](bugs/gateway-stem-serves-other-clip.md)
 - [The pacing of grants withheld a request's last piece](bugs/grant-pacing-delays-last-piece.md)
@@ -238,6 +233,7 @@ The testers' scripts that these files mention are not in the repository.
 - [Another cell takes the origin capacity of suspended requests](bugs/other-cell-takes-suspended-capacity.md)
 - [A phone that missed the start of the match stayed disconnected for up to a minute](bugs/outage-before-match-delays-catalog.md)
 - [An editor whose cluster.toml predated the second origin committed a single copy](bugs/outdated-config-commits-one-copy.md)
+- [An outdated origin that returns during a match stops a radio that has moved since](bugs/outdated-origin-stops-moved-radio.md)
 - [An assignment for a quota that had been raised since evicted pieces](bugs/outdated-quota-evicts.md)
 - [The overflow of a saturated bus can starve an uncached clip](bugs/overflow-starves-uncached-clip.md)
 - [A batch beyond the catalog's limits was told to send its parts again](bugs/oversized-batch-error.md)
@@ -308,12 +304,14 @@ The testers' scripts that these files mention are not in the repository.
 - [A restarted planner can release suspended phones' capacity in favour of phones that have left](bugs/restart-releases-suspended-requests.md)
 - [After a takeover, the earlier requests of restarted apps made an idle venue refuse for 30 s](bugs/restarted-apps-book-dead-requests.md)
 - [A restarted planner never retook its cell from a replica without phones](bugs/restarted-planner-never-retakes-cell.md)
+- [After a restore, clips keep the layouts of a lost catalog](bugs/restore-adopts-layouts-of-lost-catalog.md)
 - [After a move, a restore revived revoked tokens, or formed no cluster](bugs/restore-after-move.md)
 - [A later restore applies a setting that a merge had omitted](bugs/restore-applies-omitted-setting.md)
 - [After a restore as root, a plain restart needed every replica](bugs/restore-as-root.md)
 - [After a restore of a backup without phones, a takedown changed the layouts of stored clips](bugs/restore-changes-layouts.md)
 - [After a restore, phones that had enrolled since the backup deleted their caches](bugs/restore-discards-caches.md)
 - [A restore revived takedowns unnoticed, and origins then deleted the later clips](bugs/restore-drops-later-clips.md)
+- [A restore during a partly installed rotation forms no cluster](bugs/restore-during-rotation.md)
 - [After a restore, phones delete the pieces that they have stored since the backup](bugs/restore-evicts-refilled-pieces.md)
 - [After a restore, caches stayed 62% empty although no phone had enrolled](bugs/restore-limits-first-fill.md)
 - [A restore did not name a publication that was confirmed just before the loss](bugs/restore-misses-last-publication.md)
@@ -323,6 +321,7 @@ The testers' scripts that these files mention are not in the repository.
 - [A backup from before `keys retire` made the retired tokens valid again](bugs/restore-revives-retired-keys.md)
 - [After a restore, phones evicted the pieces of a raised quota](bugs/restore-shrinks-phone-quota.md)
 - [A restore on a host with a fast clock could not be confirmed, and the next needed no confirmation](bugs/restore-trusts-host-clock.md)
+- [`status` does not name the posters, titles and other writes that a restore undoes](bugs/restore-undoes-unnamed-writes.md)
 - [A restore that adds a lost cell reverts the later configuration of stopped origins](bugs/restored-cell-reverts-configuration.md)
 - [Commands did not wait for a resumed request](bugs/resumed-request-not-awaited.md)
 - [Requests that return from a suspension use the reserve for a cell outage](bugs/resumed-requests-spend-outage-reserve.md)
@@ -346,6 +345,7 @@ The testers' scripts that these files mention are not in the repository.
 - [After a rollback that lost only placement records, running phones never reported again](bugs/rollback-forgets-phones.md)
 - [A rollback revived a token that an origin listed as revoked](bugs/rollback-revives-revocation.md)
 - [After a rollback of all replicas, the unconfirmed cluster gave phones the old catalog](bugs/rollback-serves-phones.md)
+- [After a reboot of all replicas on earlier disk images, the old state is served while the origins are down](bugs/rollback-without-origins.md)
 - [A rollout after a replica's crash loop made requests late](bugs/rollout-after-crash-loop-is-late.md)
 - [In `placement`, a rollout without a replacement waited for an idle cluster, and refused nothing](bugs/rollout-without-replacement-never-idle.md)
 - [After a restore as root, a directory that was moved back counted as current](bugs/root-restore-resets-counter.md)

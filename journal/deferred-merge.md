@@ -1,5 +1,7 @@
 # What a merge of the configuration does during a match
 
+[The replay of an archived log](restore-by-replay.md) has replaced this design.
+
 **Problem.** An origin can return in `live` with a revision that a restore has lost. Applying it all [made requests late](bugs/live-merge-breaks-deadlines.md).
 Applying a safe subset once [stopped a moved radio](bugs/live-merge-stops-moved-radio.md), [ignored an added origin](bugs/live-merge-ignores-added-origin.md),
 [revived a replaced cap](bugs/live-merge-revives-replaced-cap.md), and [left settings for a later restore to apply](bugs/restore-applies-omitted-setting.md).

@@ -1,6 +1,6 @@
 # A phone that enrols before any origin has returned loses its layouts
 
-State: open
+State: fixed
 
 A model developer found this remainder of [an earlier bug](restore-reverts-layouts.md). It needs a backup from before the first enrolment, and a confirmation while every origin is down. Phones then drop the pieces of the clips whose layouts differ.
 
@@ -8,4 +8,6 @@ A model developer found this remainder of [an earlier bug](restore-reverts-layou
 
 **Options.** No fix was built. Adopting layouts later must also delete those clips' records and reject reports in flight. Refusing enrolments until an origin returns would withhold the caches while they are the only source.
 
-**Test.** `phone_that_enrols_before_an_origin_returns_keeps_its_layouts` (system) is expected to fail.
+**Fix.** [A restore replays the archived log](../restore-by-replay.md), which replaces everything above. The layouts are in the state before any phone can enrol. An older backup is refused, unless the operator accepts the listed loss of the allocation.
+
+**Test.** In `operations::archives` (system), `phone_that_enrols_before_an_origin_returns_keeps_its_pieces`.

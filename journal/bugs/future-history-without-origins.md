@@ -1,6 +1,6 @@
 # A directory from a time of fast clocks can displace a restore at which no origin ran
 
-State: open
+State: fixed
 
 A developer noted it with [the fix for running origins](future-history-displaces-restore.md). It takes four steps:
 
@@ -35,7 +35,6 @@ clocks were wrong, but not whether it ran before or after B. Only the operator k
 **Cost.** One election, after which B's terms are in the future too, and one more key in each transaction that appends to the log. Most directories of an abandoned history can now displace a restore
 if a wrong clock has put their last appends between the restore's last append and the reboot.
 
-**Tests.** In `operations::replaced_directories`, `returning_origin_moves_a_restore_past_a_history_from_a_time_of_fast_clocks` and
-`restore_without_origins_keeps_a_write_from_after_the_time_of_the_fast_clocks` failed without the two changes, on real processes.
-`restore_without_origins_is_kept_after_the_time_of_the_fast_clocks_has_passed` and
-`restore_without_origins_is_kept_when_most_directories_from_a_time_of_fast_clocks_return` in raft/recovery_plan.rs show what remains, and are expected to fail.
+**Fix.** [A restore replays the archived log](../restore-by-replay.md), which replaces everything above. Each restore creates a generation that records which ones it replaces. No clock orders two logs: a replaced one is set aside, and an unrelated one stops the cluster.
+
+**Test.** In `operations::archives` (system), `directories_from_a_time_of_fast_clocks_displace_no_restore_without_origins`.

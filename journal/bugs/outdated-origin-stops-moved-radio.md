@@ -1,6 +1,6 @@
 # An outdated origin that returns during a match stops a radio that has moved since
 
-State: open
+State: fixed
 
 An independent model tester (restore) found it. After the backup, revision 1 raised the cap, origin 1 crashed, and revision 2 moved the radio. After the restore, only origin 1 returned, in `live`.
 The radio exited, and 12 of 16 accepted requests were late or unfinished. With a higher cap, this was a regression of [the deferred merge](../deferred-merge.md).
@@ -20,4 +20,6 @@ The tester's script now has no late request.
 
 **Cost.** Under those three conditions, [a replaced higher cap](live-merge-revives-replaced-cap.md) is in effect until the match ends. A radio behind a firewall meets the first.
 
-**Tests.** In `operations::config_merges`, `outdated_origin_with_a_higher_cap_stops_no_moved_radio` failed without the fix, and `outdated_origin_with_a_lower_cap_stops_no_moved_radio` is expected to fail.
+**Fix.** [A restore replays the archived log](../restore-by-replay.md), which replaces everything above. No origin proposes a configuration, so an outdated one only follows the cluster.
+
+**Test.** In `operations::archives` (system), `longest_archive_of_stopped_origins_has_the_settings_and_the_moves`.

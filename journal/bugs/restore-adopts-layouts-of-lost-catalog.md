@@ -1,6 +1,6 @@
 # After a restore, clips keep the layouts of a lost catalog
 
-State: open
+State: fixed
 
 An independent model tester (storage) found this regression of [an earlier fix](restore-reverts-layouts.md).
 
@@ -10,4 +10,6 @@ An independent model tester (storage) found this regression of [an earlier fix](
 
 **Rejected without a trial.** Skipping layouts whose remembered amount is 0 or small. An origin renews its record only after a write or a new content, so an amount can predate the allocation that followed a change of weights. Phones would then lose pieces that they store. A fix needs current amounts, or the phones' holdings.
 
-**Test.** `clips_that_a_lost_publication_displaced_get_their_allocation_back` (control), expected to fail.
+**Fix.** [A restore replays the archived log](../restore-by-replay.md), which replaces everything above. The catalog and the allocation come from one log, and `adopt_layouts` is deleted.
+
+**Test.** In `operations::archives` (system), `phone_that_enrols_before_an_origin_returns_keeps_its_pieces`.

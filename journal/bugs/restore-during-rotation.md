@@ -1,6 +1,6 @@
 # A restore during a partly installed rotation forms no cluster
 
-State: open
+State: fixed
 
 An independent model tester (operator) found it on real processes. After `keys rotate` and its installation on replica 0 only, a restore formed no cluster, and `status` called the running replicas 1 and 2 down.
 
@@ -14,4 +14,6 @@ An independent model tester (operator) found it on real processes. After `keys r
 
 **Remainder.** If every origin is down or has the new certificate, those replicas can authenticate no server that knows the new authority. They need the current `cluster.toml`, as the restore procedure and `status` say. A fix would need the previous authority's signature on the new one.
 
-**Tests.** `restore_during_a_partly_installed_rotation_forms_a_cluster` (system) failed without the fix. `restore_during_a_partly_installed_rotation_forms_a_cluster_without_the_origins` is expected to fail, after it has checked the remedy.
+**Fix.** [A restore replays the archived log](../restore-by-replay.md), which replaces everything above. The command finds the latest configuration in the archives, also those of stopped origins, and writes the `cluster.toml` that the runbook copies to every replica. No replica asks an origin for an authority.
+
+**Test.** In `operations::archives` (system), `restore_during_a_partly_installed_rotation_forms_a_cluster_without_the_origins`.

@@ -1,6 +1,6 @@
 # After a reboot of all replicas on earlier disk images, the old state is served while the origins are down
 
-State: open
+State: fixed
 
 A model developer noted it with [the fix for running origins](rollback-serves-phones.md). Until an origin that remembers the loss runs, the cluster lists taken-down clips and
 accepts revoked tokens. [The cases that leave evidence](replaced-directories-serve.md) are fixed. Two remain: a rollback below the file system together with a reboot,
@@ -25,4 +25,10 @@ So a replica can only serve in both cases, or in neither.
 No evidence from phones closes either case. A replica cannot wait for it, because after a power failure no phone need ever connect, and a phone that has missed the write or hides it looks like one
 that confirms the state. So the first client, such as the holder of the revoked token, gets the same answer in both executions. Phones could only shorten the time until an origin returns.
 
-**Test.** `operations::restores::rolled_back_cluster_lists_no_taken_down_clip_while_its_origins_are_down` is expected to fail.
+**Fix.** [Origins archive the log](../restore-by-replay.md). Replicas replay an archive that is ahead of them by themselves, so a rollback loses nothing while one origin with the writes answers.
+If the directories are visibly new or copied, they wait for the origins.
+
+**What cannot be fixed.** The argument above still holds for an invisible rollback of every replica while no origin with the writes runs: it is a power failure to every running server.
+That exceeds the number of old disks that the manual states. The first origin that returns now stops the cluster, and a restore gets the lost writes back, where before the operator had to repeat them.
+
+**Test.** In `operations::archives` (system), `earlier_directories_of_all_replicas_wait_for_the_archives_and_lose_no_write` and `archive_that_conflicts_with_the_log_stops_the_cluster_until_a_restore`.
