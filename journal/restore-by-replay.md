@@ -43,5 +43,5 @@ A new field of the state needs no rule. Only three things come from elsewhere, a
 
 ## Tests
 
-Of the tests on real processes, 63 are gone, and 11 new ones cover the new behavior and the triggers of the nine bugs.
+Of the tests on real processes, 63 are gone, and 12 new ones cover the new behavior and the triggers of the nine bugs.
 The testers' scripts of restores ran with `--accept-data-loss` added to each restore of a backup, and with the runbook's copies of `cluster.toml`. Their triggers and assertions are unchanged.

@@ -1,7 +1,5 @@
 //! What this replica last observed of the whole venue, for the dashboard.
 
-use std::net::IpAddr;
-
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::broadcast;
@@ -57,8 +55,8 @@ impl Observations {
     }
 }
 
-/// The radios' polls with their source addresses, for a change of the configuration that is being checked.
-pub struct RadioReports(pub broadcast::Sender<(IpAddr, Option<RadioReport>)>);
+/// The reports in the radios' polls, for a change of the configuration that is being checked.
+pub struct RadioReports(pub broadcast::Sender<RadioReport>);
 
 impl Default for RadioReports {
     fn default() -> Self {

@@ -87,7 +87,7 @@ impl ClusterConfig {
 
     /// Describes each change to `next` that restarts a server or reconnects phones, such as "lower `venue.bus_mbit_s`".
     /// Moves of replicas and origins depend on which servers run.
-    pub(crate) fn list_unsafe_changes(&self, next: &Self) -> Vec<String> {
+    fn list_unsafe_changes(&self, next: &Self) -> Vec<String> {
         // The pattern is exhaustive, so a new field does not compile without a rule.
         let Self {
             revision: _,

@@ -40,13 +40,6 @@ impl TrustAnchors {
         }
     }
 
-    /// Returns whether `other` still trusts a generation that these anchors have retired.
-    pub fn has_retired_key_of(&self, other: &Self) -> bool {
-        let trusted_keys =
-            [Some(other.coordinator_key.without_previous_key()), other.coordinator_key.get_previous_key()];
-        trusted_keys.iter().flatten().any(|key| self.retired_coordinator_keys.contains(key))
-    }
-
     /// Returns the anchors from before the rotation, or `None` if none is in progress.
     fn get_previous_generation(&self) -> Option<Self> {
         Some(Self {

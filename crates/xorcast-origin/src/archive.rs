@@ -104,5 +104,8 @@ pub async fn answer_archive_request(
     context.access.authenticate_request(&headers)?.require_scope(Scope::Archive)?;
     let archive = lock_mutex(&context.archive.archive).clone();
     let response = async { archive.map_err(io::Error::other)?.answer_request(request).await };
-    response.await.map_err(|error| HttpError::new(StatusCode::SERVICE_UNAVAILABLE, error))
+    response.await.map_err(|error| match error.kind() {
+        io::ErrorKind::InvalidData => HttpError::new(StatusCode::BAD_REQUEST, error),
+        _ => HttpError::new(StatusCode::SERVICE_UNAVAILABLE, error),
+    })
 }

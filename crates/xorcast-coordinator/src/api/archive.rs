@@ -1,5 +1,7 @@
 //! The handlers through which origins archive the log, and return the revocations that a restore has discarded.
 
+use std::io::ErrorKind;
+
 use axum::Json;
 use axum::extract::State;
 use bytes::Bytes;
@@ -9,7 +11,10 @@ use super::error::HttpError;
 use super::handler::{ContextState, JsonResult, wait_for_commit};
 
 pub async fn answer_pull(State(context): ContextState, request: Bytes) -> Result<Bytes, HttpError> {
-    context.raft.answer_pull(request).await.map_err(HttpError::for_unavailable_service)
+    context.raft.answer_pull(request).await.map_err(|error| match error.kind() {
+        ErrorKind::InvalidData => HttpError::for_invalid_input(error),
+        _ => HttpError::for_unavailable_service(error),
+    })
 }
 
 /// An origin can revoke no token in a cluster that cannot have lost a write.

@@ -21,16 +21,15 @@ use super::error::HttpError;
 use super::handler::{ContextState, wait_for_commit};
 use crate::context::Context;
 
-/// The base revision of a connection's current or next request, and the client's address.
+/// The base revision of a connection's current or next request.
 #[derive(Clone)]
 pub struct BaseRevision {
     revision: Arc<AtomicU64>,
-    pub client_address: std::net::IpAddr,
 }
 
 impl BaseRevision {
     pub fn new(client: HttpsEndpoint) -> Self {
-        Self { revision: Arc::new(client.prior_revision.into()), client_address: client.address.ip().to_canonical() }
+        Self { revision: Arc::new(client.prior_revision.into()) }
     }
 }
 
@@ -59,7 +58,7 @@ impl FromRequestParts<Arc<Context>> for Committer {
     type Rejection = Infallible;
 
     async fn from_request_parts(parts: &mut Parts, context: &Arc<Context>) -> Result<Self, Infallible> {
-        let ConnectInfo(BaseRevision { revision, .. }) =
+        let ConnectInfo(BaseRevision { revision }) =
             parts.extensions.get().expect("serve_api adds the connection's info");
         let audit_entry = parts.extensions.get().cloned().expect("check_access audits every write");
         let body: ReceivedBody = parts.extensions.get().cloned().expect("check_access reads every write's body");

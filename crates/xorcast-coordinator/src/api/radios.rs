@@ -2,19 +2,19 @@
 
 use axum::Json;
 use axum::extract::rejection::QueryRejection;
-use axum::extract::{ConnectInfo, Query, State};
+use axum::extract::{Query, State};
 use xorcast_net::{ClusterConfig, RadioReport, ServerId, ServerRole, TrustAnchors, verify_certificate};
 
-use super::committer::BaseRevision;
 use super::handler::ContextState;
 use crate::context::Context;
 
 pub async fn list_revoked_ids(
     State(context): ContextState,
-    ConnectInfo(BaseRevision { client_address, .. }): ConnectInfo<BaseRevision>,
     report: Result<Query<RadioReport>, QueryRejection>,
 ) -> Json<Vec<u64>> {
-    drop(context.monitor.radio_reports.0.send((client_address, report.ok().map(|Query(report)| report))));
+    if let Ok(Query(report)) = report {
+        drop(context.monitor.radio_reports.0.send(report));
+    }
     Json(context.venue.read_state().get_revoked_token_ids().iter().copied().collect())
 }
 
@@ -26,7 +26,7 @@ pub async fn find_untrusted_radio(context: &Context, config: &ClusterConfig, tru
     let mut reports = context.monitor.radio_reports.0.subscribe();
     let receive_untrusted_report = async {
         loop {
-            if let Ok((_, Some(report))) = reports.recv().await
+            if let Ok(report) = reports.recv().await
                 && report.radio_index < config.radios.len()
                 && verify_certificate(trust, ServerRole::Radio, &report.certificate).is_err()
                 && report.is_authentic(&config.trust)

@@ -65,6 +65,7 @@ async fn each_endpoint_admits_only_valid_tokens_of_its_documented_scope() -> Res
         (Scope::Viewer, "viewer"),
         (Scope::Origin, "origin viewer"),
         (Scope::Phone(PhoneId(1)), ""),
+        (Scope::Archive, ""),
     ];
     let endpoints = list_documented_endpoints();
     assert!(endpoints.len() >= 35);

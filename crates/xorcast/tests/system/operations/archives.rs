@@ -62,6 +62,31 @@ async fn older_backup_needs_an_option_and_names_every_lost_write() {
     run_restore_script(&[WRITE_EVERYTHING, script].concat()).await;
 }
 
+/// The host of replica 2 is lost too, so the operator edits its addresses.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn discarded_logs_undo_the_restore_of_a_wrong_backup_and_servers_follow_an_edited_file() {
+    run_restore_script(
+        r#"
+        publish_clip foul; xorcast backup wrong.backup; xorcast clip take-down foul; publish_clip goal; wait_for_archives
+        restore_cluster 0 wrong.backup --accept-data-loss
+        for index in 0 1; do wait_for_status "Problem: Origin $index has log entries"; done; wait_for_archives
+        options=$(xorcast status | grep -o -- '--archive [01]=[^ ]*')
+        destroy_replicas
+        awk '/^\[/ {is_lost = /coordinators/ && ++count == 3} is_lost {sub(/127.0.0.1/, "127.0.0.2")} 1' \
+            hosts/coordinator-0/cluster.toml > cluster.toml
+        cp cluster.toml hosts/coordinator-0; replica_hosts[2]=127.0.0.2
+        expect_error 'which origin 1 archives now' eval 'restore_replica 0 $options >&2'
+        restore_replica 0 $options --accept-data-loss; start_replicas 0 1 2; confirm_restore live
+        check_catalogs goal; wait_for_archives
+        wait_until "grep -l 127.0.0.2 hosts/origin-?/origin-?/latest-cluster.toml | wc -l | grep -x 2"
+        xorcast token issue phone --phone-id 1 > phone.token
+        start_phone --config hosts/app/cluster.toml --ticket-cell 2; watch_clip goal --retry 20
+        "#,
+    )
+    .await;
+}
+
 /// journal/bugs/change-after-restore-drops-lost-settings.md and journal/bugs/outdated-origin-stops-moved-radio.md
 #[cfg(target_os = "linux")]
 #[tokio::test]
