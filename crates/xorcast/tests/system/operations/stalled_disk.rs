@@ -42,7 +42,10 @@ async fn replica_with_a_stalled_disk_gives_up_its_cells_until_it_recovers() {
             start_phone --ticket-cell $index --quota-bytes 0 --no-radio
             watch_clip $role --retry 20
             rm stall-$index
+            wait_until "call_api ${replica_urls[index]}/readyz"
+            xorcast phase closed
             wait_for_status "^$index +1 .*(follower|leader)"
+            xorcast phase live
         done
         "#,
     )
