@@ -261,8 +261,11 @@ async fn backup_restores() {
 /// Applies the changelog's one upgrade step that a tutorial needs: each restores a backup that lacks later writes.
 async fn check_release_tutorial(release: &str) {
     let page = fs::read_to_string(extract_archive(release).path().join("match-week.md")).unwrap();
-    // Two clips of the tutorial are on no phone, which earlier releases reported as 100%.
-    let page = page.replace("100% of pieces recorded.", "their assigned pieces recorded.\n2 clips are on no phone.");
+    // A poster leaves the tutorial's phones no space for two clips, which earlier releases reported as 100%.
+    let page = match page.contains("--poster") {
+        true => page.replace("100% of pieces recorded.", "their assigned pieces recorded.\n2 clips are on no phone."),
+        false => page,
+    };
     let page = page.replace("\nxorcast restore ", "\nxorcast restore --accept-data-loss ");
     crate::match_week::check_tutorial(&page).await;
 }
