@@ -15,7 +15,10 @@ The optimizer already had one order of increases, cut at the quota. The allocati
 
 1. Clips that were published during the match get what a cell needs after the tolerated sharer loss. The group takes at most half of the quota.
 2. Every clip gets the optimizer's base fraction.
-3. A clip that the optimum makes rebuildable gets what its *frozen* layout needs for that.
+3. A clip that the optimum makes rebuildable gets what its *frozen* layout needs for that. What exceeds the optimum takes at most a tenth of the quota.
+
+At first, the third group had no limit. In a season with cells of 40 phones, 27 formerly whole clips then took 0.53 of their size each, and 12 of the 13
+most popular clips fell from whole to 0.13.
 
 If the optimum violates no minimum, it is returned as it is, so a first allocation equals that of 0.4.0, and freezing its layouts changes nothing.
 

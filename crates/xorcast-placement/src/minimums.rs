@@ -63,7 +63,7 @@ impl Constraints {
         let rebuild_fraction = find_rebuild_fraction(parameters, &layout);
         let optimal_count = estimate_surviving_pieces(parameters, &optimum.layout, optimal_fraction);
         limits.live_fraction = if is_broadcast { rebuild_fraction } else { 0.0 };
-        if optimal_count >= source_count {
+        if optimal_count >= SUFFICIENT_PLACED_SHARE * source_count {
             let is_equivalent = estimate_surviving_pieces(parameters, &layout, optimal_fraction) >= optimal_count;
             // In a small cell, a layout without redundancy would need the clip whole.
             let is_affordable = rebuild_fraction < 1.0;

@@ -39,6 +39,8 @@ const ROUND_COUNT: u32 = 24;
 /// The minimums of the clips that are published during a match take at most this share of the quota, so that many
 /// unpopular ones do not displace the whole catalog.
 const MAX_LIVE_MINIMUM_SHARE: f64 = 0.5;
+/// Limit on the share of the quota that frozen layouts take beyond their clips' optimum. It comes from popular clips.
+const MAX_LAYOUT_SURCHARGE_SHARE: f64 = 0.1;
 
 struct Solution {
     coded_family: Option<SubsetFamily>,
@@ -274,9 +276,17 @@ impl<'a> Optimizer<'a> {
             live_count += fraction * self.demands[index].piece_count;
             is_first || live_count <= MAX_LIVE_MINIMUM_SHARE * self.quota_piece_count
         });
+        let mut surcharge_budget = MAX_LAYOUT_SURCHARGE_SHARE * self.quota_piece_count;
+        let rebuild_minimums = ranking.iter().map(|&index| (index, limits[index].rebuild_fraction));
+        let rebuild_minimums = rebuild_minimums.filter(|&(index, fraction)| {
+            let surcharge = (fraction - solution.storage[index].fraction).max(0.0) * self.demands[index].piece_count;
+            let is_affordable = surcharge <= surcharge_budget;
+            surcharge_budget -= if is_affordable { surcharge } else { 0.0 };
+            is_affordable
+        });
         live_minimums
             .chain(ranking.iter().map(|&index| (index, solution.base_fraction)))
-            .chain(ranking.iter().map(|&index| (index, limits[index].rebuild_fraction)))
+            .chain(rebuild_minimums)
             .chain(solution.steps.iter().map(|step| (step.clip_index, step.end_fraction)))
             .map(|(index, fraction)| (index, fraction.min(limits[index].max_fraction)))
             .collect()

@@ -417,3 +417,18 @@ fn minimums_let_the_forecast_sharers_rebuild_a_spread_clip() {
     let available_count = estimate_available_pieces(&layout, f64::from(piece_count) / 1000.0, 1000, 0.3);
     assert!((1.0..1.1).contains(&(available_count / f64::from(layout.source_piece_count))), "{available_count}");
 }
+
+/// In a cell of 40 phones, a layout without redundancy needs 21 copies to survive the tolerated sharer loss.
+#[test]
+fn frozen_layouts_without_redundancy_do_not_displace_the_popular_clips() {
+    let clips: Vec<_> = (1..=40).map(|rank| build_clip(rank, rank)).collect();
+    let parameters =
+        VenueParameters { phones_per_cell: 40, typical_quota_bytes: 50_000_000, ..VenueParameters::reference(50) };
+    let optimum = allocate_storage(&parameters, &clips, &[]);
+    let remove_redundancy = |layout: Layout| Layout { placed_piece_count: layout.source_piece_count, ..layout };
+    let layouts = Vec::from_iter(list_layouts(&optimum).into_iter().map(remove_redundancy));
+    let allocation = allocate_storage(&parameters, &clips, &layouts);
+    let [expected, actual] = [&optimum, &allocation]
+        .map(|allocation| (1..=13).map(|content| find_clip(allocation, content).get_mean_piece_count()).sum::<f64>());
+    assert!(actual >= 0.85 * expected, "the popular clips have {actual} of {expected} pieces");
+}
