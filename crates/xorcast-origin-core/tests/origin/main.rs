@@ -3,4 +3,5 @@
 mod failover;
 mod fixture;
 mod handover;
+mod read_failures;
 mod scheduling;
