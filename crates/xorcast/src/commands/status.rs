@@ -124,8 +124,7 @@ fn format_summary(status: &Status) -> String {
     let (origin_count, alive_count) =
         (status.origins.len(), status.origins.iter().filter(|origin| origin.is_alive).count());
     let abandoned_count = status.abandoned_request_count;
-    let format_waits =
-        |[median_s, tail_s]: [f64; 2]| format!(", after waiting {median_s:.2} s (p50), {tail_s:.2} s (p99)");
+    let format_waits = |[median_s, tail_s]: [f64; 2]| format!(", after waiting {median_s} s (p50), {tail_s} s (p99)");
     let abandoned_waits = status.abandoned_waits_s.map(format_waits).unwrap_or_default();
     let format_lag = |(index, lag): (usize, &Option<u64>)| match lag {
         Some(lag) => format!("{lag} log entries at origin {index}"),
