@@ -124,8 +124,8 @@ pub async fn send_heartbeats(context: &Context, replica: ReplicaIndex) -> io::Re
     let get_silence = || get_timestamp() - link.activity.lock().confirmed_at.max(connected_at);
     let record_receipt = |receipt: Receipt| {
         let mut activity = link.activity.lock();
-        (activity.confirmed_at, activity.peer_link_count) = (get_timestamp(), receipt.link_count);
-        activity.round_trip_time = activity.confirmed_at - receipt.heartbeat_sent_at;
+        activity.record_round_trip(get_timestamp(), receipt.heartbeat_sent_at);
+        activity.peer_link_count = receipt.link_count;
         activity.peer_majority_round_trip_time = receipt.majority_round_trip_time;
     };
     let write_heartbeats = async {

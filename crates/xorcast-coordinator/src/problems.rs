@@ -32,6 +32,11 @@ pub fn list_server_problems(context: &Context) -> Vec<Problem> {
         ),
     }));
 
+    problems.extend(
+        context.peers.list_replicas().zip(&context.links).filter_map(|(replica, link)| {
+            link.activity.lock().find_delay_problem(get_timestamp(), [own_index, replica])
+        }),
+    );
     if context.is_lagging() {
         problems.push(Problem {
             summary: format!("Replica {own_index} has fallen behind the log, and has given up its cells"),

@@ -108,6 +108,18 @@ async fn assert_timely_commits(one_way_delay: Duration) {
 }
 
 #[tokio::test]
+async fn status_names_a_link_between_replicas_with_a_round_trip_above_100_ms() -> Result<()> {
+    let cluster = start_cluster(3).await?;
+    cluster.delay_links_of_replica(2, Duration::from_millis(60))?;
+    wait_until("the problem", TIMEOUT, || async {
+        let problems = cluster.operator.api.get_replica_status(xorcast_proto::ReplicaIndex(0)).await?.problems;
+        let has_problem = |ends: &str| problems.iter().any(|problem| problem.summary.contains(ends));
+        Ok(has_problem("between replicas 0 and 2") && !has_problem("between replicas 0 and 1"))
+    })
+    .await
+}
+
+#[tokio::test]
 async fn leader_with_slow_links_transfers_the_leadership() -> Result<()> {
     let cluster = start_cluster(3).await?;
     let leader = find_leader(&cluster).await?;
