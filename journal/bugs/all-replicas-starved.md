@@ -1,6 +1,6 @@
 # Accepted requests are late when all replicas suddenly starve
 
-State: open
+State: limit. The [envelope](../../docs/guarantees.md#the-fault-envelope) states it, and the systemd unit gives the replica the highest CPU weight.
 
 Found while reproducing [the starvation of one replica](starved-replica-keeps-cells.md), which has the runs. With all three replicas moved onto one core beside
 40 busy loops in the middle of a burst, 467 requests were late. New ones were refused, and every request ended.

@@ -1,15 +1,19 @@
-# A sharer can start one order after its data directory was deleted
+# A sharer could start one order after its data directory was deleted
 
-State: open
+State: fixed
 
-This is the remainder of [bug-frames-after-directory-deletion](frames-after-directory-deletion.md), found by reading its fix. The deletion ends the consent,
-but a sharer with a running lease transmits until the check that its next order starts has returned. Only a test shows it.
+This is the remainder of [the frames after a deletion](frames-after-directory-deletion.md), found by reading its fix. The deletion ends the consent,
+but a sharer with a running lease transmitted until the check that its next order started had returned. Only a test showed it.
 
-**Cause.** The check runs beside the transmission.
+**Cause.** The check ran beside the transmission.
 
-**Rejected, without an attempt.** A check under the delivery lock would let [stalled storage block the phone](stalled-storage-blocks-phone.md) again.
+**Fix.** All frames wait for a check of the directory on another thread, as those of a phone with an upload budget already waited for its count. A check of over 0.2 s
+discards them, and pauses sharing for 1 s.
 
-**Left to try.** Holding all frames until the check has returned, as a phone with an upload budget holds them for its count. Every order then waits for another thread,
-and a wait of 0.2 s pauses sharing for 1 s. That needs a measurement of deadlines on real processes that are short of CPU.
+**Rejected, without an attempt.** A check under the delivery lock would let [stalled storage block the phone](stalled-storage-blocks-phone.md) again. `fstat` of the open file
+misses a renamed directory, and can block on FUSE. inotify exists only on Linux, and allows a user 128 instances.
 
-**Test.** `first_order_after_a_deletion_of_the_data_directory_sends_no_frame` in xorcast-phone is expected to fail.
+**Cost.** Each order waits for one `stat` on another thread. The queue between the driver and the radio [went away](kernel-frame-after-opt-out.md) in the same change. The six
+`faults::compact` workloads, each with 120 phone processes on two cores, had no late request (one run each). The added delay itself was not measured.
+
+**Tests** in xorcast-phone. `first_order_after_a_deletion_of_the_data_directory_sends_no_frame` was expected to fail before.

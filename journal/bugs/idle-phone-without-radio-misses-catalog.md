@@ -1,20 +1,24 @@
-# An idle phone without a radio link can miss catalog changes for a minute
+# An idle phone called a listing synchronized that could be a minute old
 
-State: open
+State: fixed
 
-This is the remainder of [bug-outage-before-match-delays-catalog](outage-before-match-delays-catalog.md), found by reading its fix. After an outage of over 12 s outside a match,
-or across its start, catalog events can take a minute instead of about 4 s. A request ends the delay.
+This is the remainder of [the delay after an outage](outage-before-match-delays-catalog.md), found by reading its fix. After an outage of over 12 s, the first listing of a phone
+without a radio link or a subscription could lack a takedown, although `wait_until_synchronized` and `is_synchronized` were true.
 
-**Cause.** The replica has closed the connection, and only a packet of the phone reveals that. Its keepalive takes 60 s. Phones that probe have the same delay, for up to 10 s.
+**Cause.** The replica had closed the connection, and only a packet of the phone reveals that; its keepalive takes 60 s. "Synchronized" meant only that the listing had matched
+a replica's once since the start.
 
-**Rejected, without an attempt.** Probing always is a small change, but it wakes every fan's modem every 10 s all night. That is worse than a late event.
+**Rejected, without an attempt.** Probing always wakes every fan's modem every 10 s all night. An echo from one replica is cheaper than a barrier, but a replica without a
+majority answers it too.
 
-**Partial fix.** A phone also probes while the app has a subscription to the catalog, and once after a read of the listing, at most every 10 s.
+**First fix.** A phone also probes while the app has a subscription, and once after a read of the listing, at most every 10 s.
 On real processes, after an outage of 16 s across the start of a match, a subscriber saw a takedown after 4.5 s instead of 40 s.
 
-**Cost.** One `Status` every 10 s while an app uses the catalog.
+**Fix.** A listing is synchronized if it has every change that was committed over 4 s ago. A call that cannot know that asks for the committed summary, which also finds a closed
+connection. `/catalog` waits up to 1 s for the answer, and otherwise says `false`.
 
-**What remains.** The 10 s between probes. Also, a phone whose app neither subscribes nor reads does not probe, so its first `list_clips` after such an outage can be a minute old.
+**Cost.** At most one query in 4 s for each app that asks; replicas batch the barriers. That was not measured at full scale.
 
-**Tests.** `phone_without_a_radio_link_tests_its_connection_while_the_app_uses_the_catalog` in xorcast-phone failed without the fix.
-`idle_phone_without_a_radio_link_tests_its_connection_before_the_match` is expected to fail.
+**Limit.** A subscriber's events can still be up to 10 s later after such an outage.
+
+**Tests** in xorcast-phone. `listing_of_an_idle_phone_is_synchronized_only_after_a_recent_answer` replaces the test that expected probes all night.

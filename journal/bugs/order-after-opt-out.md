@@ -1,6 +1,6 @@
 # A phone whose opt-out is still in the network gets orders
 
-State: open
+State: limit. It is the limit of [promise 4](../../docs/guarantees.md#the-five-promises).
 
 An independent model tester (request record) cut or delayed a phone's uplink just before its opt-out. The phone got orders for up to
 1 s, and transmitted nothing.

@@ -1,6 +1,6 @@
 # Eight overloaded workloads serve less than their tests' first floors
 
-State: open
+State: limit. It is a missed target and no defect, and [performance](../../docs/performance.md#late-requests-in-stress-tests) has it.
 
 A model's audit of the tests found lowered floors. Every promise holds in these workloads, and the tests keep the lower floors.
 

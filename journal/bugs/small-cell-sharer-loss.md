@@ -1,6 +1,6 @@
 # Without an outage reserve, requests are late when a small cell loses nearly all of its sharers
 
-State: open
+State: limit. Such a loss is outside the [envelope](../../docs/guarantees.md#the-fault-envelope).
 
 Stress sweeps had found four such seeds, which `workload stress` filed as outside the envelope: `random-combinations` 60120, 409087 and
 409162, and `random-crowds` 300115. One to five sharers are left, and waits reach 35 s. A [later sweep](../cost-of-fixes.md#stress-sweep) added `random-combinations` 4000302.

@@ -1,6 +1,6 @@
 # The origin sends the pieces of a tail clip that an unfinished cache lacks
 
-State: open
+State: limit. It is an intended cost, which [placement](../../docs/placement.md#allocation) states.
 
 It is the remainder of [the same cost of spread clips](warm-up-of-spread-clips.md), found by varying that test's storage.
 
