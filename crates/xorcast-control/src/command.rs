@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use xorcast_admission::{ArrivalReport, Booking, CellLoad};
+use xorcast_admission::{ArrivalReport, Booking, CellLoad, Reservation};
 use xorcast_api::{ClipUpdate, Forecast, Phase, Publication, Revocation, StaffToken};
 use xorcast_placement::Allocation;
 use xorcast_proto::{
@@ -114,6 +114,8 @@ pub enum Command {
     },
     /// Updates a cell's load in the origin ledger between its admissions.
     RecordLoad(CellLoad),
+    /// Skips the requests that have ended, or of which another planner has heard more recently.
+    RecordReservations(Vec<(RequestId, Reservation)>),
     /// Adds a cell's requests to the history from which planners derive their prices.
     RecordArrivals(ArrivalReport),
     /// Applies `command` if `conditions` hold, unless an API write after `base_revision` has named one of its clips or

@@ -171,11 +171,16 @@ impl Cell {
     /// A phone that stays silent beyond its stall reserve may be suspended. Its remaining work then stays equally far
     /// in the future. That delays no other request, and keeps new ones from the capacity that it needs on its return.
     fn shift_silent_requests(&mut self, now: Timestamp) {
-        let max_silence = Duration::from_secs_f64(self.parameters.tolerated_stall_s) + MAX_PROGRESS_INTERVAL;
+        let max_silence = self.get_max_silence();
         let silent = self.requests.iter().filter(|(_, request)| request.is_active());
         let shifts = silent.map(|(slot, request)| (slot, now - (request.reported_at + max_silence)));
         let shifts: Vec<_> = shifts.filter(|(_, shift)| !shift.is_zero()).collect();
         shifts.into_iter().for_each(|(slot, shift)| self.set_silence_shift(slot, shift));
+    }
+
+    /// Returns the longest time between two reports of a phone that is not suspended.
+    pub fn get_max_silence(&self) -> Duration {
+        Duration::from_secs_f64(self.parameters.tolerated_stall_s) + MAX_PROGRESS_INTERVAL
     }
 
     pub fn set_silence_shift(&mut self, slot: RequestSlot, shift: Duration) {

@@ -67,6 +67,8 @@ pub struct RequestSpec {
     pub has_peering: bool,
     /// The phone has just been refused the same clip, so the arrivals already count its fan.
     pub is_retry: bool,
+    /// For a resumed request, whether a planner has committed that other requests can have its capacity.
+    pub is_released: bool,
 }
 
 impl RequestSpec {
@@ -89,6 +91,7 @@ impl RequestSpec {
             intact_pieces: None,
             has_peering: false,
             is_retry: false,
+            is_released: false,
         }
     }
 

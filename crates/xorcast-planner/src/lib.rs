@@ -32,6 +32,7 @@ mod streaming;
 mod tuning;
 mod weights;
 
+pub use admission::HANDOVER_TIME;
 pub use interface::*;
 pub use planner::Planner;
 pub use silent_requests::MAX_BRIEF_SUSPENSION;

@@ -216,6 +216,12 @@ pub enum PhoneMessage {
         #[n(0)]
         id: u64,
     },
+    /// To the planner: the app is about to be suspended, so its requests keep their capacity if the connection closes.
+    #[n(41)]
+    SetSuspended {
+        #[n(0)]
+        is_suspended: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode, IntoStaticStr)]

@@ -99,10 +99,10 @@ impl OpenRequests {
         {
             return;
         }
-        let booked = context.state.list_open_requests(|_, booked_cell| booked_cell == Some(context.shared.cell));
+        let booked = context.state.list_reservations(context.now, context.shared.cell);
         let specs = booked
             .filter(|(id, ..)| is_held(id))
-            .map(|(id, version, deadline)| build_request_spec(id, version, deadline));
+            .map(|(id, version, deadline, _)| build_request_spec(id, version, deadline));
         self.planner.release_repeated_requests(context.now, context.state, specs.collect());
     }
 

@@ -22,9 +22,6 @@ pub(super) struct Shared {
     /// The requesters that this replica has seen disconnect or move to another cell, and that have not returned.
     /// Each has the time of its departure.
     pub(super) departed_phones: FxHashMap<PhoneId, Timestamp>,
-    /// The departed requesters that have returned, each with the time of its return. An app that has restarted resumes
-    /// none of its earlier requests.
-    pub(super) returned_phones: FxHashMap<PhoneId, Timestamp>,
     pub(super) counters: CellCounters,
     pub(super) load_control: LoadControl,
     pub(super) last_proposal_serial: u64,

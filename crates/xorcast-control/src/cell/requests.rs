@@ -10,6 +10,7 @@ use xorcast_proto::{Accepted, IntactPieces, PhoneId, RequestId, RequestSerial, T
 
 use super::closes::CloseQueue;
 use super::context::Context;
+use super::reservations::ReservationRecorder;
 use super::retries::Retries;
 use crate::{ClipVersion, Command};
 
@@ -67,6 +68,7 @@ pub(super) struct OpenRequests {
     /// For each phone that has recently made a request, when its rate limit allows a full burst again.
     pub(super) rate_limits: FxHashMap<PhoneId, Timestamp>,
     pub(super) retries: Retries,
+    pub(super) reservations: ReservationRecorder,
 }
 
 /// Returns the range of all request IDs of `phone`.
@@ -84,14 +86,19 @@ impl OpenRequests {
             refused_requests: CloseQueue::default(),
             rate_limits: FxHashMap::default(),
             retries: Retries::default(),
+            reservations: ReservationRecorder::default(),
         }
     }
 
     /// The phone's requests stay open in the replicated state, because it can resume them anywhere.
     pub(super) fn remove_phone(&mut self, phone: PhoneId) {
         self.planner.remove_phone(phone);
-        self.pending_requests.extract_if(get_request_range(phone), |_, _| true).for_each(drop);
-        self.active_requests.extract_if(get_request_range(phone), |_, _| true).for_each(drop);
+        for (id, request) in self.pending_requests.extract_if(get_request_range(phone), |_, _| true) {
+            self.reservations.record_departure(id, request.requested_at);
+        }
+        for (id, request) in self.active_requests.extract_if(get_request_range(phone), |_, _| true) {
+            self.reservations.record_departure(id, request.last_progress_at);
+        }
     }
 
     /// Returns whether this planner had the request.
@@ -116,6 +123,5 @@ impl OpenRequests {
         for (id, _) in self.active_requests.extract_if(.., is_abandoned) {
             self.planner.abandon_request(now, id);
         }
-        self.planner.retain_reservations(|id| context.state.is_request_resumable(id));
     }
 }

@@ -87,7 +87,9 @@ impl OpenRequests {
         }
         let acceptance = &mut self.active_requests.get_mut(&id).expect("the request is active").accepted.acceptance;
         let has_peering = acceptance.payload.has_peering;
-        let spec = RequestSpec { has_peering, ..build_request_spec(id, version, acceptance.payload.deadline) };
+        let is_released = context.state.get_reservation(id).is_some_and(|known| known.is_released(context.now));
+        let spec =
+            RequestSpec { has_peering, is_released, ..build_request_spec(id, version, acceptance.payload.deadline) };
         // The phone subtracts a postponement from its stalls only when it receives the `Rescheduled`.
         let postponed_ms = u32::try_from((spec.deadline - presented_deadline).as_millis()).unwrap_or(u32::MAX);
         let progress = &Progress { stalled_ms: progress.stalled_ms.saturating_sub(postponed_ms), ..progress.clone() };

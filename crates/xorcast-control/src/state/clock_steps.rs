@@ -22,5 +22,6 @@ impl VenueState {
         self.origin_ledger.correct_times(now, now + MAX_CLOCK_LEAD);
         let requests = self.open_requests.values_mut().filter(|request| request.deadline > deadline + MAX_CLOCK_LEAD);
         requests.for_each(|request| request.deadline = deadline);
+        self.reservations.values_mut().for_each(|reservation| reservation.heard_at = reservation.heard_at.min(now));
     }
 }

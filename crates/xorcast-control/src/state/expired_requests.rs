@@ -4,22 +4,19 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use xorcast_coding::hash_encoding;
-use xorcast_proto::{
-    Acceptance, CellId, ContentId, Hash, MAX_OPEN_REQUESTS_PER_PHONE, PhoneId, RequestId, RequestSerial, Timestamp,
-};
+use xorcast_proto::{Acceptance, ContentId, Hash, MAX_OPEN_REQUESTS_PER_PHONE, RequestId, RequestSerial, Timestamp};
 
 use super::VenueState;
-use crate::ClipVersion;
 
 /// Every crashed phone leaves its requests, so the oldest beyond this count are dropped.
 const MAX_EXPIRED_REQUEST_COUNT: usize = 1 << 16;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct ExpiredRequest {
-    content: ContentId,
+    pub(super) content: ContentId,
     /// It outlasts the purge of the version.
     encoding_hash: Hash,
-    deadline: Timestamp,
+    pub(super) deadline: Timestamp,
 }
 
 impl VenueState {
@@ -30,27 +27,11 @@ impl VenueState {
         [open_file, expired_file].contains(&Some((acceptance.content, acceptance.encoding_hash)))
     }
 
-    /// Lists the expired requests whose deadlines follow `min_deadline`, and that have not been reopened.
-    /// `is_listed` takes the phone and its ticket's cell.
-    pub(crate) fn list_expired_requests(
-        &self,
-        min_deadline: Timestamp,
-        is_listed: impl Fn(PhoneId, Option<CellId>) -> bool,
-    ) -> impl Iterator<Item = (RequestId, &ClipVersion, Timestamp)> {
-        let get_ticket_cell = |phone| self.phones.entries.get(&phone).map(|entry| entry.ticket_cell);
-        self.expired_requests
-            .iter()
-            .filter(move |(id, request)| {
-                request.deadline > min_deadline && is_listed(id.phone, get_ticket_cell(id.phone))
-            })
-            .filter(|(id, _)| !self.open_requests.contains_key(id))
-            .filter_map(|(&id, request)| Some((id, self.get_version(request.content)?, request.deadline)))
-    }
-
     pub(super) fn close_requests(&mut self, ids: &[RequestId]) {
         for id in ids {
             self.open_requests.remove(id);
             self.expired_requests.remove(id);
+            self.reservations.remove(id);
         }
     }
 
@@ -65,6 +46,7 @@ impl VenueState {
             drop_oldest_requests(&mut self.expired_requests, first_id..=last_id, MAX_OPEN_REQUESTS_PER_PHONE);
         }
         drop_oldest_requests(&mut self.expired_requests, .., MAX_EXPIRED_REQUEST_COUNT);
+        self.remove_outdated_reservations(deadline_before);
     }
 
     fn identify_file(&self, content: ContentId) -> Option<(ContentId, Hash)> {

@@ -22,6 +22,7 @@ mod phones;
 mod queries;
 mod readiness;
 mod reopening;
+mod reservations;
 mod restoration;
 mod staged_parts;
 mod totals;
@@ -47,7 +48,7 @@ use serde::{Deserialize, Serialize};
 use staged_parts::StagedParts;
 use totals::RequestTotals;
 use write_revisions::WriteRevisions;
-use xorcast_admission::{ArrivalHistory, Booking, OriginLedger};
+use xorcast_admission::{ArrivalHistory, Booking, OriginLedger, Reservation};
 use xorcast_planner::{PlacementRecord, PlacementView};
 use xorcast_proto::{CellId, ContentId, Layout, PhoneId, RefusalReason, RequestId, Timestamp};
 
@@ -80,6 +81,8 @@ pub struct VenueState {
     phones: PhoneTable,
     open_requests: BTreeMap<RequestId, OpenRequest>,
     expired_requests: BTreeMap<RequestId, ExpiredRequest>,
+    /// Only those that have changed since their admission.
+    reservations: BTreeMap<RequestId, Reservation>,
     origin_ledger: OriginLedger,
     arrivals: ArrivalHistory,
     /// Counts the recorded placement reports.
@@ -116,6 +119,7 @@ impl Default for VenueState {
             phones: PhoneTable::default(),
             open_requests: BTreeMap::new(),
             expired_requests: BTreeMap::new(),
+            reservations: BTreeMap::new(),
             origin_ledger: OriginLedger::default(),
             arrivals: ArrivalHistory::default(),
             placement_revision: 0,
@@ -192,6 +196,7 @@ impl VenueState {
             }
             Command::SetOriginHealth(ref origins) => self.origin_health.clone_from(origins),
             Command::RecordLoad(load) => self.origin_ledger.record_load(load),
+            Command::RecordReservations(ref changes) => self.record_reservations(changes),
             Command::RecordArrivals(ref report) => self.arrivals.record_report(report),
             Command::CloseRequests(ref ids) => self.close_requests(ids),
             Command::Restore { restored_at, now } => self.record_restore(restored_at, now),
@@ -279,6 +284,9 @@ impl VenueState {
                 let is_repeated = self.open_requests.get(&id) == Some(&request);
                 if !is_repeated && booking.is_some_and(|booking| !self.origin_ledger.try_book(booking)) {
                     return Response::Refused(RefusalReason::Overloaded);
+                }
+                if !is_repeated {
+                    self.reservations.remove(&id);
                 }
                 self.open_requests.insert(id, request);
                 Response::Admitted

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use xorcast_proto::{CellId, ContentId, PhoneId, RequestId, Timestamp};
+use xorcast_proto::{ContentId, RequestId, Timestamp};
 
 use super::{OpenRequest, VenueState};
-use crate::{ClipVersion, Phase};
+use crate::Phase;
 
 /// A closed match reopens requests for this long. A phone could otherwise keep it from ending by feigning suspensions.
 const MAX_REOPENING_DURATION: Duration = Duration::from_secs(600);
@@ -18,17 +18,6 @@ impl VenueState {
     /// Returns whether the request has been admitted, and its phone has not closed it.
     pub(crate) fn is_request_resumable(&self, id: RequestId) -> bool {
         self.open_requests.contains_key(&id) || self.expired_requests.contains_key(&id)
-    }
-
-    /// Lists open requests with their deadlines. `is_listed` takes the phone, and the cell that booked the request.
-    pub(crate) fn list_open_requests(
-        &self,
-        is_listed: impl Fn(PhoneId, Option<CellId>) -> bool,
-    ) -> impl Iterator<Item = (RequestId, &ClipVersion, Timestamp)> {
-        self.open_requests
-            .iter()
-            .filter(move |(id, request)| is_listed(id.phone, request.booking.map(|booking| booking.load.cell)))
-            .filter_map(|(&id, request)| Some((id, self.get_version(request.content)?, request.deadline)))
     }
 
     pub(super) fn reopen_requests(&mut self, now: Timestamp, requests: &[(RequestId, ContentId)]) {

@@ -1,7 +1,7 @@
 //! The encoding of commands and of the state, which logs, snapshots and backups store.
 
 use serde::{Deserialize, Serialize};
-use xorcast_admission::{Booking, CellLoad, ScenarioLoad};
+use xorcast_admission::{Booking, CellLoad, Reservation, ReservationState, ScenarioLoad, SilentWork};
 use xorcast_control::{
     AnonymousReport, Command, Forecast, Phase, Response, StoredConfig, VenueState, decode_stored, encode_stored,
 };
@@ -109,6 +109,18 @@ fn list_commands() -> Vec<Command> {
             now: deadline,
             requests: vec![(RequestId { phone, serial: RequestSerial(1) }, content)],
         },
+        Command::RecordReservations(vec![(
+            request,
+            Reservation {
+                cell: CellId(2),
+                heard_at: deadline,
+                state: ReservationState::Silent(SilentWork {
+                    deficits: vec![3, 0],
+                    time_left: std::time::Duration::from_secs(4),
+                    expires_at: deadline,
+                }),
+            },
+        )]),
         Command::RecordAttendance { now: deadline, phones: vec![(phone, (4, Some(3)))] },
         Command::ExpireRequests { deadline_before: deadline },
         Command::TakeDown { clip_ids: vec!["b".into()] },

@@ -252,6 +252,7 @@ impl Phone {
 
     fn synchronize_planner(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {
         self.link.repeat_closes(now, outputs);
+        self.repeat_suspension_notice(outputs);
         self.repeat_requests(now, outputs);
     }
 

@@ -76,10 +76,18 @@ impl Phone {
     }
 
     /// A phone whose app is about to be suspended ends its lease, so that its planner sends it no order or poll.
-    /// Its requests continue for as long as it runs.
+    /// Its requests continue for as long as it runs, and keep their capacity if its connections close.
     pub fn set_suspended(&mut self, now: Timestamp, is_suspended: bool, outputs: &mut Vec<Output>) {
         self.sharing.is_suspended = is_suspended;
         self.update_sharing(now, outputs);
+        self.link.send_to_planner(PhoneMessage::SetSuspended { is_suspended }, outputs);
+    }
+
+    /// A new planner or session assumes that the app runs.
+    pub(super) fn repeat_suspension_notice(&mut self, outputs: &mut Vec<Output>) {
+        if self.sharing.is_suspended {
+            self.link.send_to_planner(PhoneMessage::SetSuspended { is_suspended: true }, outputs);
+        }
     }
 
     /// A phone with stalled storage does not share. The driver discards the frames that wait for the storage.

@@ -289,13 +289,11 @@ impl Planner {
         let Some(phone) = self.cell.phones.find_slot(spec.id.phone) else { return spec.deadline };
         let known_slot = self.cell.find_request(spec.id);
         let slot = known_slot.unwrap_or_else(|| self.cell.insert_request(now, view, phone, &spec));
-        // An inherited request is estimated as a new one, but the ledger had only its remaining work.
-        let suspended_piece_count = if was_suspended { progress.sum_deficits().into() } else { 0 };
-        self.admission.silent_requests.remove_resumed_request(spec.id, suspended_piece_count);
-        let mut is_released = false;
+        self.admission.silent_requests.remove_request(spec.id);
+        let mut is_released = spec.is_released && known_slot.is_none();
         for departed in self.departed_requests.extract_if(.., |departed| departed.id == spec.id) {
             self.cell.requests[slot].allowances = departed.allowances;
-            is_released = departed.is_released;
+            is_released |= departed.is_released;
         }
         if !self.cell.requests[slot].is_active() {
             self.cell.requests[slot].stage = Stage::Activated;

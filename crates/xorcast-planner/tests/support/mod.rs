@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
 
-use xorcast_admission::{ArrivalHistory, OriginLedger};
+use xorcast_admission::{ArrivalHistory, OriginLedger, Reservation, ReservationState};
 use xorcast_placement::{ClipForecast, allocate_storage, list_pieces};
 use xorcast_planner::{PlacementRecord, PlacementView, Planner, PlannerOutput, PlannerStatistics, RequestSpec, Tuning};
 use xorcast_proto::timing::{FRAME_LIFETIME, LEASE_DURATION, PROGRESS_INTERVAL, URGENT_PROGRESS_INTERVAL};
@@ -284,6 +284,7 @@ impl MockCell {
         let whole = Segment { source_piece_count: self.source_piece_count, start_time: Duration::ZERO };
         let spec = RequestSpec {
             is_retry: false,
+            is_released: false,
             id,
             content,
             encoding_hash: [0; 32],
@@ -385,7 +386,9 @@ impl MockCell {
 
     fn advance_step(&mut self) {
         self.now += STEP;
-        self.planner.reserve_unresumed_requests(self.now, &self.placement, std::mem::take(&mut self.inherited_specs));
+        let reservation = Reservation { cell: CellId(0), heard_at: Timestamp(0), state: ReservationState::Active };
+        let inherited = self.inherited_specs.drain(..).map(|spec| (spec, reservation.clone())).collect();
+        self.planner.reserve_unresumed_requests(self.now, &self.placement, inherited);
         let mut outputs = Vec::new();
         while let Some(entry) = self.events.first_entry().filter(|entry| entry.key().0 <= self.now) {
             match entry.remove() {

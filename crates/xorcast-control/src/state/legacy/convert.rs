@@ -31,6 +31,7 @@ pub fn convert_state(mut state: version4::State) -> VenueState {
         phones: transcode_value(state.phones),
         open_requests: transcode_value(state.open_requests),
         expired_requests: transcode_value(state.expired_requests),
+        reservations: Default::default(),
         origin_ledger: transcode_value(state.origin_ledger),
         arrivals: transcode_value(state.arrivals),
         placement_revision: transcode_value(state.placement_revision),
