@@ -578,9 +578,7 @@ fn restart_of_an_app_that_was_killed_during_a_suspension_ends_its_reservation() 
     assert_reservation(&mut cluster, capacity, false);
 }
 
-/// See journal/bugs/closed-connection-ends-reservation.md.
 #[test]
-#[should_panic(expected = "known bug: the takeover has ended the reservation")]
 fn reservation_outlasts_a_disconnection_during_a_suspension_and_a_takeover() {
     let (mut cluster, _) = start_with_full_origin();
     cluster.advance_ms(3000);
@@ -593,6 +591,6 @@ fn reservation_outlasts_a_disconnection_during_a_suspension_and_a_takeover() {
     let rate = get_nominal_rate(&cluster);
     assert!(
         rate > booked_rate / 2,
-        "known bug: the takeover has ended the reservation: rate = {rate}, booked_rate = {booked_rate}"
+        "the takeover has ended the reservation: rate = {rate}, booked_rate = {booked_rate}"
     );
 }
