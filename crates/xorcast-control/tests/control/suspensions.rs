@@ -3,10 +3,10 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use xorcast_admission::Scenario;
+use xorcast_admission::{Reservation, ReservationState, Scenario};
 use xorcast_control::Command;
 use xorcast_planner::PlacementView;
-use xorcast_proto::{CellId, CoordinatorMessage, PhoneId, PhoneMessage, Progress, RequestId, RequestSerial};
+use xorcast_proto::{CellId, CoordinatorMessage, PhoneId, PhoneMessage, Progress, RequestId, RequestSerial, Timestamp};
 
 use crate::cluster::{Cluster, PHONES_PER_CELL, create_progress};
 use crate::venue::create_publication;
@@ -407,13 +407,18 @@ fn resume_after_disconnection(later_phones: Range<usize>) -> (f64, Duration) {
     disconnect_phones(&mut cluster, SUSPENDED_PHONES);
     cluster.advance_ms(9800);
     send_requests(&mut cluster, later_phones);
+    resume_phones(&mut cluster, 0, deadline)
+}
+
+/// Returns `SUSPENDED_PHONES` to `replica` after 10 s. The results are those of [`resume_after_disconnection`].
+fn resume_phones(cluster: &mut Cluster, replica: usize, deadline: Timestamp) -> (f64, Duration) {
     for phone in SUSPENDED_PHONES {
-        cluster.connect_phone(phone, 0);
+        cluster.connect_phone(phone, replica);
         for acceptance in std::mem::take(&mut cluster.phones[phone].acceptances) {
             let progress = Progress { stalled_ms: 10_000, ..create_progress(&acceptance) };
             let acceptance = Box::new(acceptance);
             let resume = PhoneMessage::Resume { acceptance, progress, was_suspended: true, time_left: Duration::MAX };
-            cluster.send_message(phone, 0, resume);
+            cluster.send_message(phone, replica, resume);
         }
     }
     cluster.advance_ms(600);
@@ -593,4 +598,99 @@ fn reservation_outlasts_a_disconnection_during_a_suspension_and_a_takeover() {
         rate > booked_rate / 2,
         "the takeover has ended the reservation: rate = {rate}, booked_rate = {booked_rate}"
     );
+}
+
+#[test]
+fn announced_suspension_that_starts_with_a_disconnection_postpones_by_at_most_its_duration() {
+    let (mut cluster, capacity) = start_with_full_origin();
+    let deadline = cluster.phones[0].acceptances[0].payload.deadline;
+    SUSPENDED_PHONES
+        .for_each(|phone| cluster.send_to_planner(phone, PhoneMessage::SetSuspended { is_suspended: true }));
+    disconnect_phones(&mut cluster, SUSPENDED_PHONES);
+    cluster.advance_ms(9800);
+    assert_reservation(&mut cluster, capacity, true);
+    let (_, postponement) = resume_phones(&mut cluster, 0, deadline);
+    assert!(postponement <= Duration::from_secs(10), "postponement = {postponement:?}");
+}
+
+#[test]
+fn app_that_is_killed_after_the_end_of_an_announced_suspension_keeps_no_reservation() {
+    let (mut cluster, capacity) = start_with_full_origin();
+    for (phone, is_suspended) in SUSPENDED_PHONES.flat_map(|phone| [(phone, true), (phone, false)]) {
+        cluster.send_to_planner(phone, PhoneMessage::SetSuspended { is_suspended });
+    }
+    disconnect_phones(&mut cluster, SUSPENDED_PHONES);
+    cluster.advance_ms(4000);
+    assert_reservation(&mut cluster, capacity, false);
+}
+
+#[test]
+fn released_requests_that_return_to_a_successor_or_another_cell_leave_the_capacity_of_others() {
+    for is_takeover in [true, false] {
+        let (mut cluster, _) = start_with_full_origin();
+        let deadline = cluster.phones[0].acceptances[0].payload.deadline;
+        disconnect_phones(&mut cluster, SUSPENDED_PHONES);
+        cluster.advance_ms(4800);
+        cluster.nodes[0].is_paused = is_takeover;
+        cluster.advance_ms(5000);
+        send_requests(&mut cluster, OTHER_CELLS_PHONES);
+        let cell = usize::from(!is_takeover);
+        SUSPENDED_PHONES.for_each(|phone| cluster.phones[phone].cell = CellId(cell as u32));
+        let planner = *cluster.list_planners(cell).last().unwrap();
+        let (cap_share, _) = resume_phones(&mut cluster, planner, deadline);
+        assert!(cap_share <= 1.27, "cap_share = {cap_share}, is_takeover = {is_takeover}");
+    }
+}
+
+const FIRST_REQUEST: RequestId = RequestId { phone: PhoneId(0), serial: RequestSerial(1) };
+
+fn get_reservation(cluster: &Cluster) -> Reservation {
+    cluster.state.get_reservation(FIRST_REQUEST).unwrap().into_owned()
+}
+
+/// Phone 0 reports its requests to its planner for `duration_ms`.
+fn report_progress(cluster: &mut Cluster, duration_ms: u64) {
+    for _ in 0..duration_ms / 200 {
+        for acceptance in cluster.phones[0].acceptances.clone() {
+            cluster.send_to_planner(0, PhoneMessage::Progress(create_progress(&acceptance)));
+        }
+        cluster.advance_ms(200);
+    }
+}
+
+#[test]
+fn reservation_follows_a_silent_phone_to_its_new_cell() {
+    let mut cluster = Cluster::start();
+    cluster.state.apply(&Command::SetPeering(false));
+    send_requests(&mut cluster, 0..1);
+    cluster.advance_ms(7000);
+    let former = get_reservation(&cluster);
+    assert!(matches!(former, Reservation { cell: CellId(0), state: ReservationState::Silent(_), .. }), "{former:?}");
+    cluster.move_phone(0, 1);
+    cluster.advance_ms(100);
+    report_progress(&mut cluster, 4000);
+    assert_eq!(get_nominal_rate(&cluster), 0, "the former cell must end its reservation");
+    // A delayed proposal of the former cell has no effect.
+    let release = Reservation { state: ReservationState::Released, ..former };
+    cluster.state.apply(&Command::RecordReservations(vec![(FIRST_REQUEST, release)]));
+    let current = get_reservation(&cluster);
+    assert_eq!((current.cell, current.state), (CellId(1), ReservationState::Active));
+}
+
+#[test]
+fn lost_change_of_a_reservation_is_repeated_and_ends_with_its_request() {
+    let mut cluster = Cluster::start();
+    cluster.state.apply(&Command::SetPeering(false));
+    send_requests(&mut cluster, 0..1);
+    cluster.is_log_available = false;
+    disconnect_phones(&mut cluster, 0..1);
+    cluster.advance_ms(3000);
+    assert_eq!(get_reservation(&cluster).state, ReservationState::Active);
+    cluster.is_log_available = true;
+    cluster.advance_ms(2000);
+    let release = get_reservation(&cluster);
+    assert_eq!(release.state, ReservationState::Released);
+    cluster.state.apply(&Command::CloseRequests(vec![FIRST_REQUEST]));
+    cluster.state.apply(&Command::RecordReservations(vec![(FIRST_REQUEST, release)]));
+    assert_eq!(cluster.state.get_reservation(FIRST_REQUEST), None);
 }

@@ -254,6 +254,16 @@ fn announced_suspension_ends_the_lease_and_declines_orders_until_the_resumption(
     }
 }
 
+#[test]
+fn suspension_notice_reaches_the_planner_and_its_successor() {
+    let (mut fixture, _) = create_sender();
+    fixture.apply_input(|phone, now, outputs| phone.set_suspended(now, true, outputs));
+    fixture.announce_epoch(CELL, NEXT_EPOCH);
+    for epoch in [EPOCH, NEXT_EPOCH] {
+        assert!(fixture.has_sent(epoch.replica.0, PhoneMessage::SetSuspended { is_suspended: true }));
+    }
+}
+
 /// `xorcast peering off` waits for this expiry (journal/bugs/short-suspension-outlasts-peering.md).
 #[test]
 fn order_that_has_waited_during_a_short_suspension_expires_with_its_lease() {
