@@ -1,15 +1,28 @@
 # Two full fault tests with mass crashes fail on four cores
 
-State: open
+State: limit. A test machine that restarts hundreds of phones at once needs [spare cores](../../docs/multi-host.md).
 
-A model developer ran `faults::full` at e88b6fb, each test on four cores. `leader_crash_with_mass_crash` and `total_crash` failed in three runs of three, the last on an otherwise idle machine.
-Both had passed at 13a833d. Refusals took up to 5.8 s. `total_crash` also had 34 to 95 frames after opt-outs, all of which `check` attributes to a late replay or a host's stall.
+A model developer ran `faults::full` at e88b6fb, each test on four cores. `leader_crash_with_mass_crash` and `total_crash` failed in three runs of three.
+Refusals took up to 5.8 s, and `total_crash` had 34 to 95 frames after opt-outs. The records could not show whether the library had those opt-outs.
 
-**Cause.** `total_crash` restarts 420 phones within 1 s, and each verifies its cache. That saturates four cores for about 3 s with 0.3.0, 13a833d and 3868e40 alike, so it is probably no regression, and 26a1afb was a wrong guess.
-`xorcast run` passed all nine alternating runs of that workload on three or four cores. The slowest refusals took 2.9 to 3.0 s with 0.3.0, 2.3 to 2.9 s with 13a833d, and 2.5 to 2.9 s with 3868e40.
+**Cause.** `total_crash` restarts 420 phones within 1 s, and each verifies its cache. That saturates four cores for about 3 s, with 0.3.0 too.
+Unlike `xorcast run`, the tests did not raise the priority of the harness and the radios, so the harness replayed events late.
 
-With the documented command, four at a time on 30 cores, all 27 tests pass at edcd23a.
+**Fix.** The tests have those priorities. A run records when the library applied each opt-out, and when each command left its phone and reached the bus.
+The rule `frame_after_library_opt_out` compares the first two without a tolerance.
 
-**Left to try.** Unlike `xorcast run`, the tests do not raise the priority of the harness and the radios. The builds have not been compared without it.
+One run each, on four private cores of a busy machine:
 
-**Test.** Those two tests, which CI does not run. None is marked as expected to fail.
+| Test | Priorities | Latest replay of an opt-out | Frames 0.25 s after its event | Frames from a phone after the library had it | Slowest refusal | Late requests |
+| --- | --- | --- | --- | --- | --- | --- |
+| `total_crash` | No | 4.4 s | 519 of 6 phones | 0 | 5.9 s | 7, outside the envelope |
+| `total_crash` | Yes | 0.01 s | 0 | 0 | 2.9 s | 0 |
+| `leader_crash_with_mass_crash` | Yes | 0.02 s | 0 | 0 | 2.9 s | 7, of up to 28.7 s |
+| The same, repeated to keep its records | Yes | | 0 | 0 | 2.9 s | 0 |
+
+Of the 519 frames, 437 preceded the library's opt-out. The other 82 had left their phone before it, and waited in the starved radio process, which read that phone's purge 1 s late.
+
+**Not known.** The seven late requests of the third run were not traced, because its request records were not kept. The first was due 5 s after the restart of 302 phones.
+The records of the [full venue](../full-venue-runs.md) lack the new times, so its frames after opt-outs cannot be classified.
+
+**Tests.** Those two, which CI does not run.

@@ -9,7 +9,7 @@ The idle venue refused 31 of 31 requests in the next 31 s, in both cells. The [f
 The former planner had given that capacity to later requests, so the sum had no bound, and the ledger passed it to every cell.
 
 **Fix.** Each replica remembers the requesters that it has seen leave a cell, and reserves nothing for them. A restarted replica has seen none leave.
-It [limits the work](restart-releases-suspended-requests.md) of phones without a session to what the ledger's load includes.
+It reads the [committed releases](../committed-reservations.md), which have replaced the estimate that had the limits below.
 
 **Not used.** Reserving only for phones with a session. A suspended phone cannot connect to a restarted replica, and would lose its capacity.
 
