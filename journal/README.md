@@ -1,41 +1,43 @@
 # Journal
 
 Each file of `bugs/` has one bug's finder, cause, fix and test; the other files record design decisions. This page lists every bug found
-since 0.3.0 by its state. An open bug has a test that is expected to fail, except [the mass crashes](bugs/mass-crash-delays-refusals.md). [leads.md](leads.md) lists the suspicions that nobody has examined.
+since 0.3.0 by its state. An open bug has a test that is expected to fail. [leads.md](leads.md) lists the suspicions that nobody has examined.
 The testers' scripts that these files mention are not in the repository.
 
 ## Open
 
-- [Accepted requests are late when all replicas suddenly starve](bugs/all-replicas-starved.md)
-- [A suspended request whose connection closes can lose its capacity](bugs/closed-connection-ends-reservation.md)
 - [A changing crowd reduces the redundancy of a cell](bugs/crowd-turnover-unbalances-placement.md)
 - [The playlist of an MPEG-TS clip from an earlier release is partly an estimate during the download](bugs/earlier-transport-stream-estimate.md)
 - [Requests that are accepted during the fill in `placement` can be late](bugs/fills-delay-accepted-requests.md)
-- [A sharer can start one order after its data directory was deleted](bugs/first-order-after-directory-deletion.md)
 - [Fills that began in `placement` stay outside the cap after `phase live`](bugs/free-fills-outlast-kickoff.md)
-- [An idle phone without a radio link can miss catalog changes for a minute](bugs/idle-phone-without-radio-misses-catalog.md)
-- [Two full fault tests with mass crashes fail on four cores](bugs/mass-crash-delays-refusals.md)
 - [A seek in an MPEG-TS clip with open groups of pictures hangs](bugs/open-gop-seek-hangs.md)
-- [A phone whose opt-out is still in the network gets orders](bugs/order-after-opt-out.md)
 - [Overdue requests of slow phones make every cell refuse](bugs/overdue-request-blocks-admission.md)
-- [Eight overloaded workloads serve less than their tests' first floors](bugs/overloaded-workload-shares.md)
 - [A phone's own fill makes its accepted request late](bugs/own-fill-delays-request.md)
 - [Poster reads make an accepted request late](bugs/posters-delay-accepted-request.md)
 - [Relays with slow transmitters make requests late](bugs/relay-with-slow-radio.md)
 - [Relays that reach no origin make requests late](bugs/relay-without-origin.md)
-- [A sharer that is suspended for under 5 s can transmit after `peering off`](bugs/short-suspension-outlasts-peering.md)
 - [Slow and damaged storage can still be accepted as a cache hit](bugs/slow-cache-check-without-readmission.md)
 - [A slow phone receives up to two copies of its clip, and is late](bugs/slow-downlink-gets-duplicates.md)
-- [From a round trip of 400 ms between all replicas, requests are refused](bugs/slower-replica-links-refuse-requests.md)
-- [Without an outage reserve, requests are late when a small cell loses nearly all of its sharers](bugs/small-cell-sharer-loss.md)
 - [Phones that resume reading together get their buffered data above the cap](bugs/stalled-readers-exceed-cap.md)
 - [Requests are late when stalls coincide with a sharer loss at its limit](bugs/stalls-with-tolerated-sharer-loss.md)
 - [The planner kept ordering a clip's only holder, whose frames reached nobody](bugs/unheard-sender-keeps-orders.md)
 - [A cache that is not verified within 2.8 s counts as intact](bugs/unverified-cache-counts-as-intact.md)
+
+## Limits
+
+The manual states these, and their tests keep their assertions.
+
+- [Accepted requests are late when all replicas suddenly starve](bugs/all-replicas-starved.md)
+- [Two full fault tests with mass crashes fail on four cores](bugs/mass-crash-delays-refusals.md)
+- [A phone whose opt-out is still in the network gets orders](bugs/order-after-opt-out.md)
+- [Eight overloaded workloads serve less than their tests' first floors](bugs/overloaded-workload-shares.md)
+- [From a round trip of 400 ms between all replicas, requests are refused](bugs/slower-replica-links-refuse-requests.md)
+- [Without an outage reserve, requests are late when a small cell loses nearly all of its sharers](bugs/small-cell-sharer-loss.md)
 - [The origin sends the pieces of a tail clip that an unfinished cache lacks](bugs/warm-up-of-tail-clips.md)
 
 ## Fixed
 
+- [A fan who waited 15 s and left appeared nowhere](bugs/abandoned-requests-appear-nowhere.md)
 - [An acknowledgement for the app's previous run discards request reports](bugs/acknowledgement-for-previous-run.md)
 - [Overlapping `add-cell` commands from two directories both succeeded, and added one cell](bugs/add-cell-from-two-directories.md)
 - [After a restore, phones evicted the clips that the backup had not allocated](bugs/adopted-layouts-have-no-pieces.md)
@@ -59,6 +61,7 @@ The testers' scripts that these files mention are not in the repository.
 - [A replica that won a tie of clocks told phones that their tokens had expired](bugs/clock-tie-expires-tokens.md)
 - [One replica's wrong clock can stop both origins](bugs/clock-tie-stops-origins.md)
 - [A request that ended at a takeover stayed open](bugs/close-ignored-after-takeover.md)
+- [A suspended request whose connection closes can lose its capacity](bugs/closed-connection-ends-reservation.md)
 - [`phase closed` made phones evict pieces while accepted requests were open](bugs/closed-match-evicts.md)
 - [`phase closed` between two matches ended a match](bugs/closed-phase-ends-match.md)
 - [A complete WebM or MKV recut from a pipe cannot replace a longer version](bugs/complete-piped-webm-refused.md)
@@ -83,6 +86,7 @@ The testers' scripts that these files mention are not in the repository.
 - [A cut MKV or MPEG-TS file passed as one with a long last frame](bugs/cut-media-counts-as-long-frame.md)
 - [A transport stream that was cut between packets replaced the complete version](bugs/cut-transport-stream-replaces.md)
 - [A truncated WebM or MKV file without a segment size replaced the complete version](bugs/cut-webm-replaces.md)
+- [On a full disk, one damaged sector failed an accepted request](bugs/damage-on-full-disk-fails-request.md)
 - [One damaged sector in an open download made its request late](bugs/damaged-download-is-late.md)
 - [Truncated files of an HLS video replaced a good one](bugs/damaged-hls-files.md)
 - [A running phone never downloaded damaged pieces again](bugs/damaged-pieces-not-repaired.md)
@@ -121,6 +125,7 @@ The testers' scripts that these files mention are not in the repository.
 - [Phones that could not reach the lease holder stored no new clip in a match](bugs/fill-does-not-move-lease.md)
 - [An origin refused the fill of a phone that had lost pieces](bugs/fill-grant-for-stale-record.md)
 - [A fill moves the lease without recording a failover](bugs/fill-hides-origin-failover.md)
+- [A sharer could start one order after its data directory was deleted](bugs/first-order-after-directory-deletion.md)
 - [A follower that lost only TCP stayed ready for 14 s](bugs/follower-without-tcp-is-ready.md)
 - [A small cell refused requests for arrivals that could not come](bugs/forecast-exceeds-phones.md)
 - [The API committed a foreign certificate authority](bugs/foreign-authority-committed.md)
@@ -144,6 +149,7 @@ The testers' scripts that these files mention are not in the repository.
 - [A served read of `/clips/{id}/index.m3u8` counted two refusals](bugs/hls-path-counts-refusals.md)
 - [An HLS video with still pictures could not replace a version](bugs/hls-stills-taken-for-truncation.md)
 - [An idle cell got no new clip while its phones could not reach its planner](bugs/idle-cell-keeps-unreachable-planner.md)
+- [An idle phone called a listing synchronized that could be a minute old](bugs/idle-phone-without-radio-misses-catalog.md)
 - [After an outage of 16 s, idle phones stayed disconnected for up to a minute](bugs/idle-phones-stay-disconnected.md)
 - [Idle sockets without a token locked out operators and phones](bugs/idle-sockets-block-accept.md)
 - [An added index broke uncompressed audio, and dropped sample groups](bugs/index-changes-playback.md)
@@ -152,6 +158,7 @@ The testers' scripts that these files mention are not in the repository.
 - [An isolated replica reported that the cluster had lost a change](bugs/isolated-replica-misreports-configuration.md)
 - [Joined MPEG-TS recordings refused their low rendition](bugs/joined-recordings-refuse-low-rendition.md)
 - [A browser could not play two concatenated MPEG-TS recordings](bugs/joined-transport-stream.md)
+- [A frame could leave a phone after its opt-out had completed](bugs/kernel-frame-after-opt-out.md)
 - [Apps that are killed in the background and restarted make an idle venue refuse for 30 s](bugs/killed-background-app-keeps-reservation.md)
 - [A lagging replica undid a retirement on the phone](bugs/lagging-replica-undoes-retirement.md)
 - [A publication above 64 MiB of manifests and posters was not atomic](bugs/large-batch-not-atomic.md)
@@ -323,6 +330,7 @@ The testers' scripts that these files mention are not in the repository.
 - [A restore on a host with a fast clock could not be confirmed, and the next needed no confirmation](bugs/restore-trusts-host-clock.md)
 - [`status` does not name the posters, titles and other writes that a restore undoes](bugs/restore-undoes-unnamed-writes.md)
 - [A restore that adds a lost cell reverts the later configuration of stopped origins](bugs/restored-cell-reverts-configuration.md)
+- [A resumed app waited 13 s for connections that a firewall had dropped](bugs/resumed-app-waits-for-dead-connections.md)
 - [Commands did not wait for a resumed request](bugs/resumed-request-not-awaited.md)
 - [Requests that return from a suspension use the reserve for a cell outage](bugs/resumed-requests-spend-outage-reserve.md)
 - [A sharer that returned from a suspension transmitted after `peering off`](bugs/resumed-sharer-transmits-after-peering-off.md)
@@ -356,6 +364,7 @@ The testers' scripts that these files mention are not in the repository.
 - [A restore dropped a cell of its backup, after the restore of an earlier one](bugs/second-restore-drops-cell.md)
 - [A restore dropped an origin of its backup, after the restore of an earlier one](bugs/second-restore-drops-origin.md)
 - [A second restore did not name the changes of an origin that was down during the first](bugs/second-restore-misses-origin.md)
+- [A second `stop()` returned before the data directory was released](bugs/second-stop-returns-early.md)
 - [A second torn write of the index lost the whole cache](bugs/second-torn-index-loses-cache.md)
 - [After an upgrade had been undone with its backup, the next one stopped the venue and named the opposite changes](bugs/second-upgrade-shows-false-loss.md)
 - [Without a reboot, the upgrade after an undone one still stopped the venue](bugs/second-upgrade-stops-venue.md)
@@ -366,6 +375,7 @@ The testers' scripts that these files mention are not in the repository.
 - [The merge of single settings reverted confirmed ones, and broke the way back to 0.3.0](bugs/setting-merge-reverts-settings.md)
 - [A share was shown as 100.0% although requests had failed](bugs/share-rounded-to-all.md)
 - [On a shared multicast medium, frames left seconds after an opt-out](bugs/shared-medium-frames-after-opt-out.md)
+- [A sharer that was suspended for under 5 s could transmit after `peering off`](bugs/short-suspension-outlasts-peering.md)
 - [Configuration and sidecar files were published, and a transport stream was not](bugs/sidecar-files.md)
 - [An origin that reached no replica kept admission paused](bugs/silent-origin-holds-rollout.md)
 - [Suspended requests lost their capacity after 6 s, and took it from others on their return](bugs/silent-requests-lose-capacity.md)
@@ -403,6 +413,7 @@ The testers' scripts that these files mention are not in the repository.
 - [One suspended phone makes a replica's move refuse all requests](bugs/suspended-phone-pauses-admission.md)
 - [Suspended apps block the move of a replica](bugs/suspended-phones-block-move.md)
 - [A brief suspension postponed a request by up to 80 s](bugs/suspended-request-postponed.md)
+- [A clip's startup p99 was 0.04 s although a fan had waited 0.8 s](bugs/tail-startup-of-few-requests.md)
 - [Takedowns make a phone with a large quota evict other clips](bugs/takedown-evicts-other-clips.md)
 - [Phones keep a taken-down clip while fans request other clips](bugs/takedown-not-purged-under-load.md)
 - [After a takedown or replacement, phones deleted a new clip while its requests were open](bugs/takedown-purges-requested-copies.md)
