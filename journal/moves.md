@@ -37,3 +37,5 @@ ends, another fails, or one is overloaded.
 On real processes, `configuration_changes_make_no_request_late` raises both rates, and stops and moves a replica and an origin, while 12 phones overload the venue.
 `rates_rise_without_a_restart_while_a_request_is_open` counts the servers' starts. `no_command_stops_a_server_that_another_cannot_replace` leaves an origin that was never
 restarted dependent on the vote of a moved replica.
+
+Two testers' scripts rotated keys in `live` (`keys_retire_strands_accepted_requests` and `key_rotation_doubles_demand`). Copies that close the match for those commands pass with the same assertions.

@@ -8,9 +8,12 @@ processes in network namespaces:
 | Fault | Release 0.4.0 | Now |
 | --- | --- | --- |
 | The first of two name servers is down, so a lookup takes 5 s | `xorcast status` reports no ready replica while requests complete | It exits with 0 |
+| The same, and the leader crashes while the followers have no Raft connection | None of 14 requests completes in 45 s | One completes after 0.9 s |
 | Both are down when a phone reconnects to an origin | The accepted request stays open | It completes in 0.2 s |
 | Names have both families, and the phone's IPv6 is dropped | The phone never connects | It has 3 replicas after 0.4 s |
 | Another process joins the multicast group on another interface | The phone receives from there | 0 bytes arrive |
+
+The tester's script of the second row waits 10 minutes for the idle connections to close. I ran a copy that closes them itself, with the same faults and assertion.
 
 ## Options
 

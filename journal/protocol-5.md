@@ -47,3 +47,7 @@ Reading minicbor's generated code showed two. With `#[cbor(flat)]`, which saves 
 And after an unknown kind inside an `Option` field, the decoder skips from where it stopped, not from the field's start. No message uses either.
 
 A `Vec<u8>` is an array of integers unless it is marked as bytes; a test's message of 600,000 bytes exceeded a limit of 1 MiB in that way.
+
+## Checked
+
+Besides the byte vectors and the tests with a later schema, a tester's hand-written Python client was ported to this encoding. It gets an acceptance from a real replica, and fetches from a real origin with it.

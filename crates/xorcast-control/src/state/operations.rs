@@ -51,10 +51,6 @@ impl VenueState {
         restored_at.max(self.restoration.history_started_at).0 / 1_000_000
     }
 
-    pub fn count_requests_due_by(&self, deadline: Timestamp) -> usize {
-        self.open_requests.values().filter(|request| request.deadline <= deadline).count()
-    }
-
     pub fn has_staff_token(&self, token_id: u64) -> bool {
         self.operations.staff_tokens.contains_key(&token_id)
     }

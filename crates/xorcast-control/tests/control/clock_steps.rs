@@ -59,7 +59,7 @@ fn abandoned_request_and_its_booking_expire_in_their_usual_time() {
     step_clocks_back(&mut cluster);
     assert_eq!(book_origin(&mut cluster, 8), Response::Refused(RefusalReason::Overloaded));
     cluster.advance_ms(41_000);
-    assert_eq!(cluster.state.count_requests_due_by(Timestamp(u64::MAX)), 0);
+    assert_eq!(cluster.state.count_open_requests(), 0);
     assert_eq!(book_origin(&mut cluster, 8), Response::Admitted);
 }
 

@@ -102,9 +102,9 @@ impl Cluster {
         cluster
     }
 
-    pub fn create_node(&self, index: usize) -> Node {
+    pub fn create_config(&self, index: usize) -> Arc<ControlConfig> {
         let (parameters, replica) = (self.parameters.clone(), ReplicaIndex(index as u8));
-        let config = Arc::new(ControlConfig {
+        Arc::new(ControlConfig {
             parameters,
             replica,
             replica_count: 3,
@@ -114,7 +114,11 @@ impl Cluster {
             verifying_key: create_signing_key()
                 .verifying_key()
                 .with_previous_key(create_previous_key().verifying_key()),
-        });
+        })
+    }
+
+    pub fn create_node(&self, index: usize) -> Node {
+        let config = self.create_config(index);
         let cells = (0..6).map(|cell| CellController::new(config.clone(), CellId(cell), self.now)).collect();
         let mut replica = Replica::new(config, self.now);
         replica.set_leader(index == 2);

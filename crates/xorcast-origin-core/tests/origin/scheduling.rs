@@ -349,3 +349,17 @@ fn block_hashes_match_the_manifest_and_have_a_limit() {
     let rejection = (0..200).find_map(|_| driver.try_fetch(&seek, query.clone()));
     assert_eq!(rejection, Some(FetchRejection::AllowanceExceeded));
 }
+
+#[test]
+fn raised_cap_applies_to_the_fetches_in_progress() {
+    let mut driver = Driver::new();
+    (1..=100).for_each(|phone| driver.fetch_pieces(phone, SOURCE_PIECE_COUNT, Priority::Rescue, 60_000));
+    let count_bytes_until = |driver: &mut Driver, end_ms| {
+        driver.run_until(get_time(end_ms));
+        driver.log.drain(..).map(|(.., output)| output.charged_bytes() as f64).sum::<f64>()
+    };
+    assert!(count_bytes_until(&mut driver, 999) <= CAP_BYTES_PER_SECOND as f64);
+    driver.origin.raise_cap(driver.now, 2.0 * CAP_BYTES_PER_SECOND as f64, 1);
+    let cap_share = count_bytes_until(&mut driver, 1990) / (2.0 * CAP_BYTES_PER_SECOND as f64);
+    assert!((0.9..=1.0).contains(&cap_share), "{cap_share}");
+}
