@@ -71,4 +71,15 @@ that has no entry, under another layout, until it needs their space. Requesters 
 
 ## Results
 
-In the tester's scenario, the caches return to all 123,280 pieces within seconds. `unforecast` with 20 cells (seed 33301) served 83.1%, against 83.2% with 0.4.0.
+In the tester's scenario, the caches return to all 123,280 pieces within seconds.
+
+Both versions ran on the same files, once for each seed, and broke no promise. The new one also had that day's changes of the protocol and of
+load shedding, and not yet the limit on the third group.
+
+| Workload | Seed | Served, 0.4.0 | Served | Coded share, 0.4.0 | Coded share |
+| --- | --- | --- | --- | --- | --- |
+| Reference | 33402 | 86.7% (13,009) | 86.7% (13,001) | 75.9% | 76.0% |
+| `unforecast` | 33401 | 80.8% (12,122) | 80.7% (12,111) | 56.2% | 54.5% |
+| `unforecast`, 20 cells | 33301 | 83.2% | 83.1% | 61.1% | 59.9% |
+
+I did not isolate the cause of the lower coded share with highlights. 700 stress schedules of `random`, `random-unplaced` and `random-mixed` from seed 33500000 passed.
