@@ -28,7 +28,7 @@ use crate::types::{LogId, Snapshot, SnapshotMeta, TypeConfig, Vote, count_payloa
 /// Timeout of a request without log data.
 pub const CONTROL_TIMEOUT: Duration = Duration::from_secs(1);
 /// Timeout of a request that waits for a disk, before the allowance for its size.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
+pub const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The slowest processing of a received request that does not time out. The transfer itself can have any rate.
 const MIN_BYTES_PER_SECOND: f64 = 2e6;
 
@@ -67,6 +67,8 @@ pub enum Request {
         vote: Vote,
         log_ids: Vec<LogId>,
     },
+    /// Asks the leader to commit an entry without commands. The response is its log ID.
+    CommitBarrier,
     Append(AppendEntriesRequest<TypeConfig>),
     PreVote(VoteRequest<TypeConfig>),
     Vote(VoteRequest<TypeConfig>),
@@ -87,6 +89,7 @@ impl Request {
             }
             Self::InstallSnapshot { data, .. } => data.len(),
             Self::Propose(offer) => offer.batch.count_bytes(),
+            Self::CommitBarrier => 0,
             _ => return CONTROL_TIMEOUT,
         };
         WRITE_TIMEOUT + Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND)

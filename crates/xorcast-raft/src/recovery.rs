@@ -79,6 +79,16 @@ impl<A: Application> RaftNode<A> {
                     self.enter_timeline(timeline).await?;
                 }
                 Step::EnterTimeline(timeline) => self.enter_timeline(timeline).await?,
+                Step::CommitBarrier { leader, floor } => {
+                    let client = self.network.create_client(ReplicaIndex(leader as u8));
+                    if let Ok(log_id) = client.send_request::<LogId>(Request::CommitBarrier).await {
+                        let vote = Some(Vote { leader_id: log_id.leader_id, committed: false });
+                        return self
+                            .adopt_floor(floor.merge(LogState { vote, last_log_id: Some(log_id) }))
+                            .await
+                            .map(|()| true);
+                    }
+                }
                 Step::RaiseArchiveTimelines => {
                     let lineage = self.log_store.get_lineage();
                     let (generation_id, id) = (lineage.get_generation_id().unwrap_or_default(), lineage.timeline.id);

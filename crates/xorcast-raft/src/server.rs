@@ -7,13 +7,15 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use openraft::raft::{StreamAppendResult, VoteRequest};
 use serde::Serialize;
+use tokio::time::timeout;
 use xorcast_archive::{decode_record, encode_record};
 use xorcast_proto::ReplicaIndex;
 
 use crate::lineage::Lineage;
-use crate::network::{Request, RequestHeader};
+use crate::network::{Request, RequestHeader, WRITE_TIMEOUT};
 use crate::node::RaftNode;
-use crate::types::{Application, LogId, Snapshot, Vote};
+use crate::storage::FORMAT_VERSION;
+use crate::types::{Application, Batch, LogId, Snapshot, Vote};
 
 impl<A: Application> RaftNode<A> {
     /// Answers the bytes of a [`crate::PeerRequest`]. After an error, the caller closes the connection.
@@ -98,6 +100,13 @@ impl<A: Application> RaftNode<A> {
             }
             (Request::TransferLeader(_), _) if log_floor.is_some() => encode_refusal("the replica is catching up"),
             (Request::FindEntries { vote, log_ids }, _) => encode_response(self.find_entries(vote, log_ids)),
+            (Request::CommitBarrier, Some(raft)) => {
+                let batch = Batch { proposer_id: 0, serial: 1, commands: Vec::new(), format_version: FORMAT_VERSION };
+                let result = timeout(WRITE_TIMEOUT, raft.client_write(batch)).await.map_err(|error| error.to_string());
+                encode_response(
+                    result.and_then(|result| result.map(|response| response.log_id).map_err(|error| error.to_string())),
+                )
+            }
             (Request::Vote(request), Some(raft)) => encode_response(raft.vote(request).await),
             (Request::PreVote(request), Some(raft)) => encode_response(raft.pre_vote(request).await),
             (Request::Append(request), Some(raft)) => {

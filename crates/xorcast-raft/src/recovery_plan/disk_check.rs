@@ -1,4 +1,4 @@
-//! The two cases in which an unchecked disk gets its floors.
+//! The cases in which an unchecked disk gets its floors.
 
 use xorcast_archive::{ArchiveStatus, Generation};
 
@@ -13,7 +13,8 @@ impl Poll {
     pub(super) fn check_disk(&self, generation: &Generation) -> Decision<LogState> {
         let (timeline, replica_count) = (&self.get_own().lineage.timeline, self.replicas.len());
         let has_active_majority = timeline.witness.is_none()
-            && self.list_participants(generation).filter(|position| position.is_active).count() > replica_count / 2;
+            && self.list_participants(generation).filter(|(_, position)| position.is_active).count()
+                > replica_count / 2;
         let floor = self.find_floor(generation);
         // A replica that has not entered the generation has not stored this one's incarnation.
         if has_active_majority && self.list_members(generation).count() == replica_count {
@@ -22,6 +23,10 @@ impl Poll {
         let is_fresh =
             timeline.incarnations.get(self.own_index) == Some(&Some(self.get_own().lineage.incarnations.own));
         let absent_replicas = Vec::from_iter(self.list_absent_replicas());
+        let leader = self.list_participants(generation).find(|&(index, position)| position.leader == Some(index));
+        if let Some((leader, _)) = leader.filter(|_| !absent_replicas.is_empty()) {
+            return Err(Step::CommitBarrier { leader, floor });
+        }
         // A new timeline would interrupt a cluster that serves.
         if !is_fresh && (has_active_majority || self.has_leader() && !absent_replicas.is_empty()) {
             return Err(Step::Wait(absent_replicas));
@@ -55,7 +60,7 @@ impl Poll {
         }
     }
 
-    /// Succeeds if enough servers have answered for one of the rule's two cases, and none has a conflict.
+    /// Succeeds if enough servers have answered for case 1 or 2 of the rule, and none has a conflict.
     fn check_answers(&self, generation: &Generation) -> Decision<()> {
         let absent_replicas = Vec::from_iter(self.list_absent_replicas());
         let witness = self.get_own().lineage.timeline.witness.filter(|&witness| !self.is_witness_removed(witness));

@@ -4,10 +4,11 @@
 //!
 //! A disk is *current* if there is local evidence that it has every write (`storage::continuity`). Its replica starts at
 //! once. Any other disk is *unchecked*: a reboot looks exactly like the return of an old image, which has forgotten votes
-//! and entries. Its replica starts only with the positions of
+//! and entries. Its replica starts only with
 //!
-//! 1. **all replicas**, or
-//! 2. **all but one, and every origin's archive**, none of them empty.
+//! 1. the positions of **all replicas**,
+//! 2. those of **all but one, and of every origin's archive**, none of them empty, or
+//! 3. an entry that **a majority of the others** has committed at its request, which takes at least 5 replicas if one is down.
 //!
 //! It takes the highest vote and the highest last log ID among them as *floors*. It adopts the vote, refuses candidates
 //! below the log floor, and does not campaign until its log has reached that. If an archive is ahead of every log, it
@@ -26,6 +27,8 @@
 //! - In case 2, the absent replica can still lead, or hold a forgotten vote. But the new timeline's terms exceed all
 //!   earlier ones, and every participant has synced that it rejects earlier timelines. So their positions are final, and the
 //!   absent replica can confirm nothing more. A confirmed write has `f + 2` copies, of which it holds one at most.
+//! - In case 3, every majority that counts a forgotten vote or acknowledgment includes a replica with the new entry. That
+//!   replica refuses every candidacy from before the entry, and has every earlier entry that can still commit.
 //! - A log that has reached the floor has the write. This needs a copy that ends at or after an entry that was committed in
 //!   its own term, so archives take only such positions (`log_feed`), and only they are confirmed.
 //!
@@ -71,6 +74,11 @@ pub enum Step {
         is_complete: bool,
     },
     EnterTimeline(Timeline),
+    /// Start once `leader` has committed an entry, which raises `floor`.
+    CommitBarrier {
+        leader: usize,
+        floor: LogState,
+    },
     RaiseArchiveTimelines,
     ReplayArchive {
         origin_index: usize,

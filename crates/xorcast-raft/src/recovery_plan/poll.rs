@@ -65,10 +65,7 @@ impl Poll {
     }
 
     pub(super) fn find_floor(&self, generation: &Generation) -> LogState {
-        self.list_members(generation).fold(LogState::default(), |floor, ReplicaPosition { log, .. }| LogState {
-            vote: if log.vote > floor.vote { log.vote } else { floor.vote },
-            last_log_id: floor.last_log_id.max(log.last_log_id),
-        })
+        self.list_members(generation).map(|position| position.log).fold(LogState::default(), LogState::merge)
     }
 
     pub(super) fn create_timeline(&self, previous_lossy_id: u64, is_lossy: bool) -> Timeline {
@@ -106,9 +103,10 @@ impl Poll {
     }
 
     /// Lists the replicas in this replica's timeline.
-    pub(super) fn list_participants(&self, generation: &Generation) -> impl Iterator<Item = &ReplicaPosition> {
+    pub(super) fn list_participants(&self, generation: &Generation) -> impl Iterator<Item = (usize, &ReplicaPosition)> {
         let id = self.get_own().lineage.timeline.id;
-        self.list_members(generation).filter(move |position| position.lineage.timeline.id == id)
+        self.list_answers()
+            .filter(move |(_, position)| position.is_in(generation) && position.lineage.timeline.id == id)
     }
 
     pub(super) fn list_absent_replicas(&self) -> impl Iterator<Item = Obstacle> {

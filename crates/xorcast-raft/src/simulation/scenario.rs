@@ -106,8 +106,8 @@ impl Scenario {
         }
         self.record_event("recoveries without one server", absent_server);
         let last_write = cluster.lock_state().last_write;
-        let has_confirmed = || cluster.count_confirming_replicas(last_write) > 0;
-        self.wait_until(&format!("a confirmation without {absent_server:?}"), has_confirmed).await
+        let has_confirmed = || cluster.count_confirming_replicas(last_write) == cluster.list_replicas().len();
+        self.wait_until(&format!("every replica's confirmation without {absent_server:?}"), has_confirmed).await
     }
 
     /// All hosts but one boot within seconds, on intact disks. Each running replica then confirms writes.

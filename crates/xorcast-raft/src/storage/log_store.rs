@@ -40,6 +40,14 @@ pub struct LogState {
     pub last_log_id: Option<LogId>,
 }
 
+impl LogState {
+    /// Returns the higher vote and the higher log ID.
+    pub fn merge(self, other: Self) -> Self {
+        let vote = if other.vote > self.vote { other.vote } else { self.vote };
+        Self { vote, last_log_id: self.last_log_id.max(other.last_log_id) }
+    }
+}
+
 #[derive(Clone)]
 pub struct LogStore {
     content: Arc<Mutex<LogContent>>,
