@@ -49,6 +49,7 @@ The manual states these, and their tests keep their assertions.
 - [A batch was repeated only if its last part failed](bugs/batch-retry-of-middle-part.md)
 - [A radio outage of 0.3 s sent a cell's top-up to the origin](bugs/brief-radio-outage-uses-origin.md)
 - [An accepted request failed on the cache of another cluster](bugs/cache-of-another-cluster.md)
+- [A deposed leader kept sending its snapshot](bugs/cancelled-snapshot-continues.md)
 - [Requests were accepted under a cap that cannot send a piece](bugs/cap-below-one-piece.md)
 - [Posters failed while one replica was paused](bugs/catalog-read-failover.md)
 - [A change after a restore without origins drops the lost settings that they remember](bugs/change-after-restore-drops-lost-settings.md)
@@ -64,6 +65,7 @@ The manual states these, and their tests keep their assertions.
 - [A suspended request whose connection closes can lose its capacity](bugs/closed-connection-ends-reservation.md)
 - [`phase closed` made phones evict pieces while accepted requests were open](bugs/closed-match-evicts.md)
 - [`phase closed` between two matches ended a match](bugs/closed-phase-ends-match.md)
+- [A commit counter with a future modification time hid another user's start](bugs/commit-counter-future-time.md)
 - [A complete WebM or MKV recut from a pipe cannot replace a longer version](bugs/complete-piped-webm-refused.md)
 - [A complete MPEG-TS file cannot replace a longer version](bugs/complete-transport-stream-refused.md)
 - [Two concurrent `add-cell` commands added one cell, and one failed without a cause](bugs/concurrent-add-cell.md)
@@ -308,6 +310,7 @@ The manual states these, and their tests keep their assertions.
 - [Publishing a lost clip again repaired nothing](bugs/republication-repairs-nothing.md)
 - [A repeated publication stored a low rendition without its duration and segments](bugs/republish-strips-low-segments.md)
 - [A phone that restarted during a match evicted pieces for posters](bugs/restart-evicts-pieces-for-posters.md)
+- [A replica that restarted without a majority accepted revoked tokens](bugs/restart-forgets-committed-entries.md)
 - [A restarted planner can release suspended phones' capacity in favour of phones that have left](bugs/restart-releases-suspended-requests.md)
 - [After a takeover, the earlier requests of restarted apps made an idle venue refuse for 30 s](bugs/restarted-apps-book-dead-requests.md)
 - [A restarted planner never retook its cell from a replica without phones](bugs/restarted-planner-never-retakes-cell.md)
@@ -393,6 +396,7 @@ The manual states these, and their tests keep their assertions.
 - [At a round trip of 300 ms between all replicas, half of the requests were refused](bugs/slow-replica-links-refuse-requests.md)
 - [A replica's slow link blocked every takeover that phones asked for](bugs/slow-standby-blocks-takeover.md)
 - [A venue of under 20 cells tolerated the loss of no cell's radio or sharers](bugs/small-venue-outage-default.md)
+- [A received snapshot replaced the stored one before it was validated](bugs/snapshot-stored-before-validation.md)
 - [A new read got a replaced or taken-down version](bugs/stale-gateway-reads.md)
 - [`/clips/{id}` served another clip while the listing lagged](bugs/stale-listing-serves-other-clip.md)
 - [A discarded restore hid a lost takedown that one origin had missed](bugs/stale-record-hides-takedown.md)

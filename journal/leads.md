@@ -9,7 +9,7 @@ Suspicions of independent model testers and developers that no test has confirme
 | Untrusted phones | Multicast senders are unauthenticated, and three colluding reporters exclude an honest sender. A phone can invent requests for the totals |
 | Keys | After a rotation whose keys were not installed and a restore without origins, a recovery token got 401 once |
 | Replicas | With five replicas and a one-way cut, requests were refused once despite a majority. 250 ms of jitter on one replica's link refused half of the requests once |
-| Replicas | Another user's commit counter with a future modification time. Whether the code keeps every documented contract of openraft and redb |
+| Replicas | Whether the code keeps every documented contract of openraft and redb |
 | Start time | The slowest starts of one real cell were [slower than with 0.3.0](cost-of-fixes.md). One candidate: sharers sync their upload counts, and a test's phones share one disk. An announced prefix blocked for over 1 s in several runs on a busy machine |
 | Phones | Swift's `fetchClip` and `openStream` cannot be cancelled, because UniFFI forwards no cancellation. After repeated restarts, phones once stayed off one replica for over 20 s. A torn `index.copy` may block an eviction on a full disk |
 | Origins | An upload reserves its `Content-Length` at once. |

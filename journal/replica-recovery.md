@@ -1,5 +1,7 @@
 # Restarting a replica on an empty or old disk
 
+[timelines.md](timelines.md) has since added two ways to start without one replica, and removed the floor of a replica with local evidence.
+
 ## Problem
 
 Raft assumes that a replica remembers its vote and every entry that it acknowledged. Suppose that replicas 0 and 1
@@ -25,7 +27,7 @@ Only the last one was built; the others were rejected on paper.
 
 Asking first resembles recovery in Viewstamped Replication. It needs no membership change, so the node ID is the
 replica index, and replacing a replica is just starting it. Initialization follows from the same rule: all answers are
-empty. `raft/recovery.rs` has the safety argument.
+empty. `xorcast-raft/src/recovery_plan/mod.rs` has the safety argument.
 
 With five replicas, three answers would intersect every majority. That is not enough: a candidate that is not among the
 three can still hold a vote that the replica granted before its crash. Closing that gap needs crash vectors or a timing
