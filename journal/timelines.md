@@ -44,7 +44,8 @@ A seed runs 3 or 5 replicas and 1 or 2 origins for about a minute of virtual tim
 returns to a previous host, one-way and full partitions, and delays of up to 4 s. Restores and power failures come between the rounds, and a third of the runs end with a rollback of all replicas.
 Any two confirmed states must be prefixes of one list. After each round, every running replica must confirm a write within 40 s, first without one server.
 
-FULL_RESULT
+Seeds 0 to 9,999 all pass, in 19 minutes on 7 shared cores. They have 2.7 million writes, 31,039 old and 9,314 empty disks of replicas, 1,537 old and 12,121 empty archives, 18,475 power failures,
+24,354 recoveries without one server, 5,514 restores and 962 conflicts. CI runs 60 seeds and the four broken rules below, in 27 s on 2 cores.
 
 It does not run redb, TLS, HTTP, the files' evidence of continuity, or an upgrade. Storage tests and real processes cover those.
 
@@ -86,13 +87,13 @@ One commit therefore suffices, with no archive and no interruption. That is the 
 
 ## Results on real processes
 
-All servers lose power under load, and boot 30 s later. Each row is one run, before the third case existed.
+All servers lose power under load, and boot 30 s later. Each figure is one run; the second is with the third case.
 
 | Stays down | From the boot to the first accepted request |
 | --- | --- |
 | Nothing | 1.5 s |
-| 1 of 3 replicas | 8.1 s; before, not without an operator |
-| 1 of 5 replicas | 8.2 s; before, not without an operator |
+| 1 of 3 replicas | 8.1 and 6.9 s; before, not without an operator |
+| 1 of 5 replicas | 8.2 and 8.7 s; before, not without an operator |
 | One origin | 6.4 s |
 
 Most of that is waiting: 2 s for a host that may only be slower, and the timeout of 1 s in each poll of a host that does not answer.
