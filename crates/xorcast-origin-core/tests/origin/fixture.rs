@@ -23,21 +23,16 @@ pub fn get_time(elapsed_ms: u64) -> Timestamp {
 
 /// Charges 1,000 bytes for each piece.
 pub fn create_origin(now: Timestamp, origin_index: u8, origin_count: u8) -> Origin<MemorySource> {
-    create_distant_origin(now, origin_index, origin_count, Duration::from_millis(40))
+    start_origin(now, create_config(origin_index, origin_count))
 }
 
-pub fn create_distant_origin(
-    now: Timestamp,
-    origin_index: u8,
-    origin_count: u8,
-    phone_round_trip: Duration,
-) -> Origin<MemorySource> {
+pub fn start_origin(now: Timestamp, config: OriginConfig) -> Origin<MemorySource> {
     let mut source = MemorySource::default();
     source.insert_clip(CLIP.clone());
-    Origin::new(now, create_config(origin_index, origin_count, phone_round_trip), source)
+    Origin::new(now, config, source)
 }
 
-pub fn create_config(origin_index: u8, origin_count: u8, phone_round_trip: Duration) -> OriginConfig {
+pub fn create_config(origin_index: u8, origin_count: u8) -> OriginConfig {
     OriginConfig {
         cap_bytes_per_second: CAP_BYTES_PER_SECOND as f64,
         config_revision: 0,
@@ -45,7 +40,7 @@ pub fn create_config(origin_index: u8, origin_count: u8, phone_round_trip: Durat
         origin_index,
         origin_count,
         replica_count: 3,
-        phone_round_trip,
+        link_bytes_per_second: None,
         connection_window_bytes: (origin_count == 1).then_some(100_000),
     }
 }

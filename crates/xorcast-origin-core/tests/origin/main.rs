@@ -1,7 +1,8 @@
 //! The state machine in virtual time.
 
+mod cluster;
 mod failover;
 mod fixture;
-mod handover;
+mod reachability;
 mod read_failures;
 mod scheduling;

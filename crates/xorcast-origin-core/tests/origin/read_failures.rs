@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
-use std::time::Duration;
 
 use xorcast_origin_core::*;
 use xorcast_proto::*;
@@ -38,7 +37,7 @@ impl PieceSource for Source {
 #[test]
 fn failed_read_is_unavailable_and_leaves_the_grant_usable() {
     let clip = Arc::new(FailingClip { is_failing: true.into() });
-    let mut origin = Origin::new(START, create_config(0, 1, Duration::from_millis(40)), Source(clip.clone()));
+    let mut origin = Origin::new(START, create_config(0, 1), Source(clip.clone()));
     let mut now = START;
     let mut fetch_piece = || {
         let (grant, mut outputs) = (create_grant(1, 1, Priority::Rescue, get_time(20_000)), Vec::new());

@@ -47,7 +47,7 @@ impl Driver {
             while !self.outputs.is_empty() {
                 let output = self.outputs.remove(0);
                 let (OriginOutput::Send { connection, .. } | OriginOutput::SendFill { connection, .. }) = output else {
-                    panic!("a single origin needs no lease");
+                    panic!("a single origin needs no vote");
                 };
                 if self.stalled_phone != Some(connection.0) {
                     self.origin.handle_flush(self.now, connection, output.charged_bytes(), &mut self.outputs);

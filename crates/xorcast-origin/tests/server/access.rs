@@ -8,7 +8,7 @@ use xorcast_coding::SigningKey;
 use xorcast_net::{Claims, Scope, Token, TokenError, get_timestamp};
 use xorcast_origin_client::protocol::format_clip_path;
 use xorcast_origin_client::{FetchClient, FetchEvent, FillClient, Publisher};
-use xorcast_origin_core::LeaseRequest;
+use xorcast_origin_core::ShareRequest;
 use xorcast_proto::{FetchRejection, FillGrant, OriginResponse, PhoneId};
 
 use crate::cluster::*;
@@ -64,19 +64,11 @@ async fn phone_token_reaches_no_other_endpoint() {
     for (method, path) in [
         (Method::GET, clip_path),
         (Method::PUT, clip_path),
-        (Method::POST, "/v1/origin-lease"),
+        (Method::POST, "/v1/origin-shares"),
         (Method::GET, "/metrics"),
     ] {
         let request = cluster.create_http_client(Scope::Phone(PHONE)).request(method, cluster.format_url(0, path));
-        let response = request
-            .json(&LeaseRequest {
-                origin_index: 0,
-                sent_at: get_timestamp(),
-                bid: Default::default(),
-                cap: Default::default(),
-            })
-            .send()
-            .await;
+        let response = request.json(&ShareRequest::default()).send().await;
         assert_eq!(response.unwrap().status(), 403, "{path}");
     }
 }

@@ -1,4 +1,4 @@
-//! In-process origins, and three mock replicas that serve the policy, the catalog and the cap lease.
+//! In-process origins, and three mock replicas that serve the policy, the catalog and votes on the cap.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -15,7 +15,7 @@ use xorcast_net::*;
 use xorcast_origin::{DEFAULT_RETENTION, OriginOptions, OriginServer};
 use xorcast_origin_client::protocol::send_request;
 use xorcast_origin_client::{FetchClient, FetchEvent, FillClient, Publisher};
-use xorcast_origin_core::LeaseVoter;
+use xorcast_origin_core::ShareVoter;
 use xorcast_proto::*;
 
 pub const PHONE: PhoneId = PhoneId(7);
@@ -28,9 +28,9 @@ pub struct MockState {
     pub catalog: Vec<OriginClip>,
     /// Such a replica answers a read of the catalog like one without a majority: with status 503, after 5 s.
     pub is_partitioned: [bool; 3],
-    /// Delays each answer to a lease request.
+    /// Delays each answer to a share request.
     pub vote_delay: Duration,
-    /// The delayed lease requests of each replica.
+    /// The delayed share requests of each replica.
     pub pending_vote_counts: [usize; 3],
     /// The missing contents of each origin's latest report.
     pub reports: BTreeMap<u8, BTreeSet<ContentId>>,
@@ -87,7 +87,7 @@ pub async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {
 
 fn build_replica_router(index: usize, state: &Arc<Mutex<MockState>>) -> Router {
     let (policy_state, catalog_state) = (state.clone(), state.clone());
-    let voter = Arc::new(Mutex::new(LeaseVoter::new(get_timestamp())));
+    let voter = Arc::new(Mutex::new(ShareVoter::new(get_timestamp())));
     let get_policy = async move || {
         policy_state.lock().unwrap().policies[index].clone().map(Json).ok_or(StatusCode::SERVICE_UNAVAILABLE)
     };
@@ -100,14 +100,14 @@ fn build_replica_router(index: usize, state: &Arc<Mutex<MockState>>) -> Router {
     };
     let vote_state = state.clone();
     let vote = async move |Json(request)| {
-        let is_granted = voter.lock().unwrap().handle_request(get_timestamp(), request);
+        let vote = voter.lock().unwrap().handle_request(get_timestamp(), request);
         let vote_delay = vote_state.lock().unwrap().vote_delay;
         if !vote_delay.is_zero() {
             vote_state.lock().unwrap().pending_vote_counts[index] += 1;
             tokio::time::sleep(vote_delay).await;
             vote_state.lock().unwrap().pending_vote_counts[index] -= 1;
         }
-        Json(is_granted)
+        Json(vote)
     };
     let report_state = state.clone();
     let record_report = async move |Json(report): Json<OriginReport>| {
@@ -120,7 +120,7 @@ fn build_replica_router(index: usize, state: &Arc<Mutex<MockState>>) -> Router {
         .route("/v1/origin-reports", post(record_report))
         .route("/v1/origin-policy", get(get_policy))
         .route("/v1/origin-clips", get(list_clips))
-        .route("/v1/origin-lease", post(vote))
+        .route("/v1/origin-shares", post(vote))
 }
 
 impl Cluster {
@@ -158,6 +158,7 @@ impl Cluster {
             config: self.setup.config.clone(),
             secrets: self.setup.origin.clone(),
             origin_index,
+            link_mbit_s: None,
             data_directory: self.get_path(origin_index, ""),
             egress_log: Some(self.get_path(origin_index, "egress.csv")),
             retention: self.retention,

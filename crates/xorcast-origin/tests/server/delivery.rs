@@ -7,7 +7,7 @@ use std::time::Duration;
 use xorcast_net::{Scope, get_timestamp};
 use xorcast_origin_client::FetchEvent;
 use xorcast_origin_client::protocol::{FillPart, FillResource, MAX_FILL_PARTS, format_resource_path};
-use xorcast_proto::{FetchRejection, FillGrant, Hash, PieceIndex};
+use xorcast_proto::{FillGrant, Hash, PieceIndex};
 
 use crate::cluster::*;
 
@@ -152,7 +152,7 @@ async fn live_fills_and_fetches_share_the_cap() {
 }
 
 #[tokio::test]
-async fn live_fill_of_a_phone_that_cannot_reach_the_holder_moves_the_lease() {
+async fn live_fill_of_a_phone_that_reaches_only_one_origin_completes() {
     let cluster = Cluster::start(2).await;
     let (clip, pieces) = (cluster.upload_clip(100_000).await, [1, 300, 900]);
     cluster.set_live_phase().await;
@@ -174,7 +174,7 @@ async fn live_fill_of_a_phone_that_cannot_reach_the_holder_moves_the_lease() {
 }
 
 #[tokio::test]
-async fn standby_serves_only_while_the_first_origin_is_down() {
+async fn second_origin_serves_while_the_first_is_down_and_after_its_restart() {
     let mut cluster = Cluster::start(2).await;
     let (clip, pieces) = (cluster.upload_clip(100_000).await, [1, 300, 900]);
     cluster.assert_pieces_are_served(0, &clip, &pieces).await;
@@ -190,5 +190,5 @@ async fn standby_serves_only_while_the_first_origin_is_down() {
     client.send_request(0, cluster.build_fetch(&clip, &pieces));
     assert!(matches!(client.receive_event().await, FetchEvent::Response { origin_index: 0, .. }));
     cluster.assert_pieces_are_served(0, &clip, &pieces).await;
-    wait_until(async || cluster.fetch_pieces(1, &clip, &pieces).await == Err(FetchRejection::Unavailable)).await;
+    cluster.assert_pieces_are_served(1, &clip, &pieces).await;
 }

@@ -18,18 +18,18 @@ async fn editor_download_in_a_match_stays_under_the_cap() {
 }
 
 #[tokio::test]
-async fn editor_download_continues_at_the_next_lease_holder() {
+async fn editor_download_continues_at_the_next_origin() {
     const SIZE_BYTES: usize = 8_000_000;
     let mut cluster = Cluster::start(2).await;
     let clip = cluster.upload_clip(SIZE_BYTES).await;
     cluster.set_live_phase().await;
     let (publisher, entry, path) =
         (cluster.create_publisher(), clip.to_catalog_entry(), cluster.get_path(1, "download"));
-    let stop_holder = async {
+    let stop_origin = async {
         wait_until(async || std::fs::metadata(&path).is_ok_and(|status| status.len() > 2_000_000)).await;
         cluster.stop_origin(0).await;
     };
-    tokio::join!(publisher.download_clip(&entry, &path), stop_holder).0.unwrap();
+    tokio::join!(publisher.download_clip(&entry, &path), stop_origin).0.unwrap();
     assert!(std::fs::read(&path).unwrap() == clip.content);
     cluster.stop_origin(1).await;
     let capped_bytes = [0, 1].map(|index| cluster.read_egress_log(index).iter().sum::<u64>() as usize);
@@ -37,7 +37,7 @@ async fn editor_download_continues_at_the_next_lease_holder() {
 }
 
 #[tokio::test]
-async fn editor_download_moves_the_lease_from_a_holder_that_it_cannot_reach() {
+async fn editor_download_needs_only_one_reachable_origin() {
     let cluster = Cluster::start(2).await;
     let clip = cluster.upload_clip(300_000).await;
     cluster.set_live_phase().await;

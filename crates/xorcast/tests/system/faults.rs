@@ -201,7 +201,6 @@ mod full {
         build_workload(get_full_venue(), faults)
     }
 
-    /// The first origin normally holds the cap lease, so its crash is the harder one.
     fn crash_origin(origin: u8) -> Workload {
         let mut workload = inject("origin-crash@18+15");
         let crash = workload.events.iter_mut().find(|event| matches!(event.kind, EventKind::OriginCrash { .. }));

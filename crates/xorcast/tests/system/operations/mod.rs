@@ -352,7 +352,7 @@ async fn wrong_clocks_are_named_and_corrected_ones_recover() {
 
 /// journal/bugs/wrong-clock-keeps-stale-origin-health.md
 ///
-/// Origin 1 lacks the cap lease, and only one replica serves it the policy. By the wrong clock, its token has expired.
+/// Only one replica serves origin 1 the policy. By the wrong clock, its token has expired.
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn standby_origin_counts_as_running_with_one_replica_down_and_one_wrong_clock() {

@@ -173,22 +173,21 @@ async fn origin_of_another_protocol_is_not_alive_and_gets_no_vote() {
                 -H 'Content-Type: application/json' -d "$2" $1
         }
         send_report() { post_json ${replica_urls[0]}/v1/origin-reports '{"origin_index":0,"missing_contents":[]}'; }
-        bid='{"is_needed":true,"priority":"Rescue","turn":"Awaited"}'
-        request_vote() { post_json $1/v1/origin-lease '{"origin_index":0,"sent_at":0,"bid":'$bid'}'; }
+        request_vote() { post_json $1/v1/origin-shares '{"origin_index":0}'; }
         for version in '' $((own_version + 1)); do
             for count in {1..10}; do
                 send_report
-                for url in ${replica_urls[0]} ${origin_urls[1]}; do request_vote $url | grep -x false; done
+                for url in ${replica_urls[0]} ${origin_urls[1]}; do request_vote $url | grep -x null; done
                 xorcast status | grep -E 'Origins: +1 of 2'
                 sleep 0.1
             done
         done
         version=$own_version
-        request_vote ${origin_urls[1]} | grep -x true
+        request_vote ${origin_urls[1]} | grep granted_shares
         wait_until "send_report; xorcast status | grep -E 'Origins: +2 of 2'"
         stop_process ${pids[origin-1]}
-        wait_until "request_vote ${replica_urls[0]} | grep -x true"
-        version= request_vote ${replica_urls[0]} | grep -x false
+        wait_until "request_vote ${replica_urls[0]} | grep granted_shares"
+        version= request_vote ${replica_urls[0]} | grep -x null
     "#;
     run_cluster_script(&format!("own_version={}{script}", xorcast_proto::PROTOCOL_VERSION)).await;
 }
@@ -205,43 +204,19 @@ const START_WITH_UNREACHED_ORIGIN: &str = r#"
     xorcast phase live
 "#;
 
+/// Origin 1 is the first origin of phone 1.
 #[tokio::test]
 async fn cap_rises_during_a_match_although_phones_reach_only_one_origin() {
     let script = r#"
         # A failover soon after an origin's start does not count against it.
         sleep 6
-        wait_until "call_api ${origin_urls[0]}/metrics | grep '^xorcast_origin_holds_lease 1'"
         watch_clip goal --retry 20
-        wait_for_status 'failed over from origin 0'
+        wait_for_status 'failed over from origin 1'
         xorcast config set origin_mbit_s=$(awk '/^origin_mbit_s/ { print 2 * $3 }' cluster.toml) --timeout 45s
         publish_clip save
         watch_clip save --retry 20
     "#;
-    run_cluster_script(&["unreached=0", START_WITH_UNREACHED_ORIGIN, script].concat()).await;
-}
-
-/// journal/bugs/fill-hides-origin-failover.md
-#[tokio::test]
-async fn status_names_the_origin_from_which_only_a_fill_has_failed_over() {
-    run_cluster_script(
-        r#"
-        start_hosts
-        publish_clip goal
-        for key in http_address fetch_address; do
-            sed -i "0,/^$key = \"127.0.0.1/s//$key = \"127.0.0.9/" hosts/app/cluster.toml
-        done
-        xorcast token issue phone --phone-id 1 > phone.token
-        # A failover soon after an origin's start does not count against it.
-        sleep 6
-        xorcast phase live
-        # An origin serves fills without the lease until its next poll of the phase.
-        for url in ${origin_urls[@]}; do wait_until "call_api $url/readyz | grep live"; done
-        wait_until "call_api ${origin_urls[0]}/metrics | grep '^xorcast_origin_holds_lease 1'"
-        start_phone --config hosts/app/cluster.toml --no-radio
-        wait_for_status 'failed over from origin 0'
-        "#,
-    )
-    .await;
+    run_cluster_script(&["unreached=1", START_WITH_UNREACHED_ORIGIN, script].concat()).await;
 }
 
 /// The phone `partitioned` has ID 1, and reaches only replica 1.

@@ -28,7 +28,7 @@ async fn no_command_stops_a_server_that_another_cannot_replace() {
         xorcast config move replica 2 127.0.0.2
         for server in coordinator-2 origin-1; do rm -r hosts/$server; install_files $server; start_server $server; done
         wait_until '[[ $(xorcast status | grep -Ec "^(replica|origin) . +[0-9.]+ +2$") == 5 ]]'
-        # Origin 0 gets the lease only with the vote of the moved replica.
+        # Origin 0 gets shares only with the vote of the moved replica.
         publish_clip save
         stop_process ${pids[origin-1]}; stop_process ${pids[coordinator-1]}
         watch_clip save --retry 20

@@ -129,7 +129,7 @@ async fn catalog_url_is_admitted_once_and_serves_its_version_until_a_takedown() 
     tokio::time::sleep(IDLE_DOWNLOAD_TIMEOUT + Duration::from_millis(200)).await;
     cluster.recover_node(NodeId::Origin(0)).await?;
     let new_url = wait_for_catalog_url(&phone, "0", 2).await?;
-    // New requests are refused until the origin has its lease again.
+    // New requests are refused until the origin has its shares again.
     wait_until("an acceptance", TIMEOUT, async || Ok(client.get(&new_url).send().await?.status() != 503)).await?;
     assert!(client.get(&new_url).send().await?.bytes().await? == generate_clip("0", 7).content);
     assert_eq!(client.get(&unread_url).send().await?.status(), 404);
