@@ -23,7 +23,7 @@ Suspicions of independent model testers and developers that no test has confirme
 | Latest fixes | A standby's dead connections may let one request displace a healthy planner. One fill's failover may block changes in `live` |
 | Damage | With lying senders, two or three damaged sectors in one log restarted the segment in 5 of 18 runs, and four of those requests took 19.3 s. Prefetches may compete with a request on a slow link |
 | Fills | Requests directly after the first publications left caches empty for 48 s twice. An allocation that commits just after `phase live` may carry its downloads into the next limit. A lone phone's fill by radio pauses for 10 s at a time |
-| Kickoff | After rapid changes of the phase, the cap lease bounced every 100 ms in two of three runs, without a late request. The reset of all fills may cause a burst of TLS handshakes |
+| Kickoff | The reset of all fills may cause a burst of TLS handshakes |
 | Radios | An address that completes TLS but rejects the hello may win every race against the restored radio's address |
 | Media | An `-ss … -c copy` cut of an MPEG-TS file with open groups of pictures did not play in Chromium. One short MPEG program stream with a zeroed middle passed; at an equal size, such a file, or a RealMedia or NUT file, gets only a warning. Only ffmpeg's files have been tried, and no playlist in Safari, AVPlayer or ExoPlayer |
 | Restores | Two histories can add different origins at one index. A merge may stop a radio that only phones reach, if it has moved only its port or is behind NAT. The merge after a match may stop servers if only an outdated origin has returned. If radios run at both addresses, a merge supersedes the move. After repeating a lost publication, half of the phones reported empty ones |

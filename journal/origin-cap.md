@@ -1,5 +1,7 @@
 # One egress cap for several origins
 
+Today's design is in [the last section](#shares-instead-of-one-lease).
+
 ## Problem
 
 The cap belongs to the venue, and the envelope includes the loss of one origin of two. Admission counts on the whole cap,
@@ -58,3 +60,48 @@ holders or a second above the cap (`cargo test -p xorcast-origin-core`).
 ## Open
 
 Symbol hashes are computed in the sending task. A query for a whole 150 MB clip delays later transfers by about 0.1 s.
+
+## Shares instead of one lease
+
+Everything above describes releases up to 0.4.0. In a run of 40,000 real processes with 14 origins, the lease was acquired 249 times, and
+the origins sent 41 to 48% of the cap during the burst: any phone that timed out twice moved the venue's only lease. The lease also
+needed a link for the whole cap at every origin, so further origins added nothing.
+
+The cap is now 64 shares, each with the old lease's two quorums. All origins send at once, and a phone's failover moves nothing: an origin
+gets shares only for authorized bytes that fit its connections' windows. Bids, turns, the inference from returning phones and the
+latency classes are gone. Only the last option was built.
+
+| Option | Objection |
+| --- | --- |
+| A fixed share for each origin, which survivors take over | Admission counts on the whole cap in order of urgency. An origin that phones cannot reach, or that lacks a clip, would strand its share |
+| The lease's holder hands out rates | Its crash stops all origins, and so does a partition between it and the others |
+| Each voter hands out rates, and an origin uses the median | Unsafe: with three voters, three origins can each get half from two of them |
+| **Indivisible shares, each voted to one origin** | Any two quorums have a voter in common. A move idles one share for a round trip |
+
+The replicas' answers relay the origins' claims, so origins that cannot reach each other still divide the shares by urgency.
+
+**The margin.** One origin's sliding window is exact, but the windows of several origins with changing rates are not. Handing the window's history over
+with each share would cost about 45 ms of that share for each move, by my estimate. The rates instead sum to the cap less all credit: 8 ms of burst, a
+chunk of at most 12 ms and a piece for each origin. With 0.5% for keepalives and rejections, that is 1.4% of 10 Gbit/s, and about 3% of a scaled cap, where the lease cost 1%.
+Admission counts on 90% of a cap of a few pieces per second, which a piece for each origin would break. Below 33 pieces per second and origin,
+an origin therefore sends only with all shares, under the exact window.
+
+Real processes on two cores: four origins with `--link-mbit-s 100` under a cap of 300 Mbit/s, each with four capped downloads. One gets SIGKILL at second 0.
+
+| Percent of the cap | Seconds -6 to -1 | Second 0 | Seconds 1 to 6 |
+| --- | --- | --- | --- |
+| Run 1 | 96.6 to 96.9 | 86.9 | 96.5 to 96.9 |
+| Run 2 | 96.4 to 97.2 | 85.5 | 96.5 to 97.3 |
+
+That run limits the links in the origins, not in the network. In virtual time, 300 random schedules of pauses, restarts, one-way partitions and delays,
+100 of them under a tiny cap, never gave more than 64 shares or a second above the cap.
+
+**Mistakes.**
+
+- With round trips of 360 ms, votes expired 15 ms before the next arrived, and no origin served. Letting such origins serve through the gaps failed too: early
+  requests closed one origin's gaps, the other yielded to it, and the requests slowed down again. An origin now renews at half of what a vote has left on arrival.
+- An origin redirected its phones 100 ms after its quorum had lapsed. At a load average of 130 on 20 cores, three tests got `Unavailable` from origins that had
+  only been descheduled. The wait is now 200 ms of rounds, in which a pause counts as one round.
+
+**Not done.** Fills in `placement` still bypass the pacer, and `--link-mbit-s` does not limit them. `xorcast run` and `simulate` cannot limit an origin's link.
+`status` infers an unreachable origin only from fetches, no longer from fills.

@@ -15,3 +15,6 @@ An independent model tester (takeovers) found this regression of d3bbcb7, which 
 **Cost.** A fill's failover delays moves and restarts [as a fetch's does](move-stops-reached-origin.md).
 
 **Tests.** `fill_that_moves_the_lease_records_a_failover` (origin-core) and the system test `origin_to_which_only_a_fill_has_failed_over_does_not_move` failed without the fix.
+
+**Since then.** With [shares of the cap](../origin-cap.md#shares-instead-of-one-lease), no phone returns to an origin to move a lease, so that evidence and its test are gone.
+Changes in `live` no longer depend on it.

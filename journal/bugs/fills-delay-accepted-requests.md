@@ -27,7 +27,7 @@ The benchmark `fill_pieces` shows no change beyond its noise.
 
 - Once fetches have used more than a quarter of the cap for long enough to exhaust the budget, pauses have gaps, and requests can be late as before.
 - The fills' sockets drain during the pause, about 64 kB each. A fetch whose pause ends before that gains little. That is the usual case for a single request beside thousands of fills under a large cap.
-- An origin without the lease does not pause, which matters if the origins share a link. Systems other than Linux have no limit on unsent bytes.
+- An origin pauses only for its own fetches, which matters if the origins share a link. Systems other than Linux have no limit on unsent bytes.
 
 A complete fix would hold the fills just below the link's rate, which the origin does not know.
 

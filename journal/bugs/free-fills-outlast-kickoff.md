@@ -2,7 +2,7 @@
 
 State: open
 
-It is fixed for phones that start their fill in `placement`. It remains for those that have a grant from an earlier phase, and at an origin that reaches no replica.
+It remains only at an origin that reaches no replica.
 
 An independent model tester (core) found this with 77 filling phones, a cap of 3 Mbit/s, and two origins with links of 6 Mbit/s. After `phase live`, the origins sent four times the cap
 for about 50 s, and three accepted requests took 37 to 49 s. If the fill started after `phase live`, they took at most 7.7 s.
@@ -16,11 +16,11 @@ In the finder's script, the links carry 1.1 times the cap with TCP/IP headers, a
 
 **Cost.** At kickoff, each filling phone loses its open response of up to 1 MiB, and gets those pieces under the cap.
 
-**Remainder.** These free bytes still leave in `live`. They [pause for fetches](fills-delay-accepted-requests.md) at the lease holder.
+**Remainder.** These free bytes still leave in `live`. They [pause for fetches](fills-delay-accepted-requests.md).
 
 - An origin that reaches no replica assumes `live`, but finishes its open responses. Resetting them could keep a slow phone from ever finishing one between outages.
-- A free fill that has a grant is not reset, because its phone would take that for a failure, and move the lease. An independent model tester (origin) showed that a phone keeps its grant
-  when `closed` or `live` turns into `placement`. With 150 such phones, the origins sent three times the cap for 30 s of the next `live`, as before the fix. No test covers this case.
+- A free fill that had a grant was not reset, because its phone would then have moved the cap lease; 150 such phones got three times the cap for 30 s.
+  With [shares](../origin-cap.md#shares-instead-of-one-lease) it is reset like the others. No test covers this case.
 - An editor's download is paced from its next chunk, and its buffered bytes leave, as in [another bug](stalled-readers-exceed-cap.md).
 
 **Tests.** In crates/xorcast-origin, `free_responses::fills_from_the_placement_end_or_stay_under_the_cap_in_a_match` was the expected failure, and `open_fill_completes_without_the_replicas`

@@ -8,7 +8,7 @@ use crate::time_budget::get_usable_time_s;
 /// The share of the origin's cap that admission may book in any scenario. The remainder carries framing, symbol
 /// hashes and repairs, and absorbs the error of the measurements (journal/admission.md).
 pub const HEADROOM: f64 = 0.8;
-/// The share of a small cap that framing, keepalives, handshakes and the standby origins can take.
+/// The share of a small cap that framing, keepalives, handshakes and the margin of several origins can take.
 const FRAMING_SHARE: f64 = 0.1;
 /// The frame loss that the envelope tolerates at a receiver.
 pub(crate) const MAX_RECEIVER_LOSS: f64 = 0.4;

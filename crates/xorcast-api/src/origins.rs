@@ -9,6 +9,8 @@ use xorcast_proto::{ContentId, Hash};
 /// An origin that can serve sends each replica an [`OriginReport`] at this interval.
 pub const ORIGIN_REPORT_INTERVAL: Duration = Duration::from_millis(200);
 
+/// The path at which origins and replicas vote on the shares of the cap.
+pub const ORIGIN_SHARES_PATH: &str = "/v1/origin-shares";
 /// The path at which an origin lists the ID of every revoked token that it has ever learned of.
 pub const REVOKED_TOKENS_PATH: &str = "/v1/revoked-tokens";
 /// The path at which a replica takes the revocations that an origin knows and its state lacks.

@@ -11,7 +11,7 @@ use xorcast_control::{CellInput, CellStatistics, ControlConfig, Output, ReplicaI
 use xorcast_net::{
     Claims, ClusterConfig, ClusterSurvey, ConfigError, CoordinatorSecrets, NodeReport, Survey, TokenCache, TokenError,
 };
-use xorcast_origin_core::LeaseVoter;
+use xorcast_origin_core::ShareVoter;
 use xorcast_proto::{CellId, CoordinatorMessage, PhoneId, ReplicaIndex, Timestamp, VenueParameters};
 use xorcast_raft::RaftNode;
 
@@ -109,7 +109,7 @@ pub struct Context {
     pub is_commit_stalled: AtomicBool,
     /// Indexed by replica.
     pub links: Vec<PeerLink>,
-    pub lease_voter: Mutex<LeaseVoter>,
+    pub share_voter: Mutex<ShareVoter>,
     pub order_log: Option<OrderLog>,
     pub metrics: Metrics,
     pub monitor: Monitor,

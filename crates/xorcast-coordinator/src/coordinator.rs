@@ -17,7 +17,7 @@ use xorcast_net::{
     Acceptor, Address, ClusterConfig, ConfigError, CoordinatorSecrets, HttpsListener, ReplicaAcceptor, ServerRole,
     get_timestamp, step_clock,
 };
-use xorcast_origin_core::LeaseVoter;
+use xorcast_origin_core::ShareVoter;
 use xorcast_proto::{CellId, ReplicaIndex};
 use xorcast_raft::{ClusterIdentity, Proposer, RaftNode, has_replica_state};
 
@@ -156,7 +156,7 @@ impl Coordinator {
             is_lagging: Default::default(),
             is_commit_stalled: Default::default(),
             links: peers.list_replicas().map(|_| Default::default()).collect(),
-            lease_voter: Mutex::new(LeaseVoter::new(get_timestamp())),
+            share_voter: Mutex::new(ShareVoter::new(get_timestamp())),
             order_log: order_log_path.map(open_order_log).transpose()?,
             metrics: Default::default(),
             monitor: Default::default(),

@@ -31,7 +31,7 @@ pub struct PlannerSample {
 #[derive(Clone, Copy)]
 pub struct OriginStatistics {
     pub capped_bytes: u64,
-    pub holds_lease: bool,
+    pub is_serving: bool,
 }
 
 /// `None` if the process did not answer the last request.

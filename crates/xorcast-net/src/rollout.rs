@@ -65,13 +65,9 @@ impl ClusterSurvey {
         let Some(report) = self.get_report(server).filter(|_| server.role == ServerRole::Origin) else { return false };
         // A restart explains a failover, and a sample from before the phone's attempt cannot show its contact.
         let contact_time = report.reached_at.unwrap_or_default().max(report.started_at + RESTART_TIMEOUT);
-        let fill_contact_time = contact_time.max(report.fill_reached_at.unwrap_or_default());
-        let mut failovers = self.origins.list_samples().flat_map(|(_, sample)| {
-            [(sample.report.failed_over_at, contact_time), (sample.report.fill_failed_over_at, fill_contact_time)]
-        });
-        failovers.any(|(failover_time, contact_time)| {
-            failover_time.is_some_and(|time| contact_time < time && time + ORIGIN_TIMEOUT < report.timestamp)
-        })
+        let mut failover_times =
+            self.origins.list_samples().filter_map(|(_, sample)| *sample.report.failover_times.get(server.index)?);
+        failover_times.any(|time| contact_time < time && time + ORIGIN_TIMEOUT < report.timestamp)
     }
 
     /// Lists the silent origins that answer this observer with an earlier revision than `target`.
@@ -286,28 +282,15 @@ pub(crate) mod tests {
 
     /// Origin 1 records a failover at 100 s.
     #[test]
-    fn origin_is_unreached_until_the_kind_of_transfer_that_has_failed_over_reaches_it() {
+    fn origin_is_unreached_until_a_phone_reaches_it() {
         let get_time = |seconds| Timestamp(0) + Duration::from_secs(seconds);
-        // Whether a fill has failed over, and when origin 0 started, had a fetch and had a fill.
-        let cases = [
-            (false, [0, 99, 99], true),
-            (false, [0, 101, 99], false),
-            (false, [99, 0, 0], false),
-            (false, [0, 99, 101], true),
-            (true, [0, 99, 99], true),
-            (true, [0, 99, 101], false),
-            (true, [0, 101, 99], false),
-        ];
-        for (is_fill_failover, times_s, expected) in cases {
+        // When origin 0 started, and when it had a fetch.
+        for (times_s, expected) in [([0, 99], true), ([0, 101], false), ([99, 0], false)] {
             let (_, mut survey) = create_survey("NN NNN");
-            let [started_at, reached_at, fill_reached_at] = times_s.map(get_time);
             let report = &mut survey.origins.0[0].as_mut().unwrap().report;
-            (report.started_at, report.reached_at, report.fill_reached_at) =
-                (started_at, Some(reached_at), Some(fill_reached_at));
-            let report = &mut survey.origins.0[1].as_mut().unwrap().report;
-            report.failed_over_at = Some(get_time(100));
-            report.fill_failed_over_at = report.failed_over_at.take_if(|_| is_fill_failover);
-            assert_eq!(survey.is_unreached_origin(ORIGINS[0]), expected, "{is_fill_failover} {times_s:?}");
+            (report.started_at, report.reached_at) = (get_time(times_s[0]), Some(get_time(times_s[1])));
+            survey.origins.0[1].as_mut().unwrap().report.failover_times = vec![Some(get_time(100)), None];
+            assert_eq!(survey.is_unreached_origin(ORIGINS[0]), expected, "{times_s:?}");
         }
     }
 }

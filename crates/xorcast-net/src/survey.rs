@@ -103,15 +103,9 @@ pub struct NodeReport {
     /// When a phone last reached an origin's `fetch_address`.
     #[serde(default)]
     pub reached_at: Option<Timestamp>,
-    /// A phone has tried the other origins after this time, and has then returned to this origin.
+    /// By origin index, a time after which a phone has tried that origin, and has then connected to this one.
     #[serde(default)]
-    pub failed_over_at: Option<Timestamp>,
-    /// When a phone's capped fill last reached an origin's `http_address`.
-    #[serde(default)]
-    pub fill_reached_at: Option<Timestamp>,
-    /// Like `failed_over_at`, for capped fills.
-    #[serde(default)]
-    pub fill_failed_over_at: Option<Timestamp>,
+    pub failover_times: Vec<Option<Timestamp>>,
 }
 
 impl NodeReport {
@@ -140,9 +134,7 @@ impl NodeReport {
             log_write_s: 0.0,
             disk_fault: None,
             reached_at: None,
-            failed_over_at: None,
-            fill_reached_at: None,
-            fill_failed_over_at: None,
+            failover_times: Vec::new(),
         }
     }
 }

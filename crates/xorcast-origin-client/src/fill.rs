@@ -23,9 +23,6 @@ use crate::protocol::{
 
 /// A download fails after this long without a byte.
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
-/// An origin ignores an immediate return. This delay suffices up to a `control_rtt_ms` of about 1,000, because the new
-/// connection takes three more round trips.
-const RETURN_DELAY: Duration = Duration::from_secs(1);
 /// A paused download reads once after this long, so it always progresses and the origin keeps its connection.
 const MAX_PAUSE: Duration = Duration::from_secs(4);
 const PAUSE_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -50,7 +47,6 @@ pub struct FillClient {
     tls: TlsConnector,
     addresses: Vec<Address>,
     origin_index: usize,
-    has_used_grant: bool,
     origin_key: VerifyingKey,
     geometry: Geometry,
     authorization: String,
@@ -65,7 +61,6 @@ impl FillClient {
             addresses: config.origins.iter().map(|origin| origin.http_address.clone()).collect(),
             // Token IDs are random, so the origins share the fill evenly.
             origin_index: token.read_unverified_claims().map_or(0, |claims| claims.id as usize % config.origins.len()),
-            has_used_grant: false,
             origin_key: config.trust.origin_key,
             geometry: config.venue.geometry,
             authorization: format!("Bearer {}", token.as_str()),
@@ -109,10 +104,10 @@ impl FillClient {
         parts: &[FillPart<'_>],
         grant: Option<&Signed<FillGrant>>,
     ) -> Result<Bytes, FillError> {
-        let mut errors = Vec::new();
+        let mut failure_count = 0;
         loop {
             match self.request_parts(parts, grant).await {
-                Err(error) => self.prepare_retry(&mut errors, error, grant.is_some()).await?,
+                Err(error) => self.prepare_retry(&mut failure_count, error)?,
                 result => return result,
             }
         }
@@ -128,10 +123,10 @@ impl FillClient {
     ) -> Result<Vec<PieceIndex>, FillError> {
         let mut verifier = FillVerifier::new(self.geometry, parts);
         verifier.digest_pieces(data);
-        let mut errors = Vec::new();
+        let mut failure_count = 0;
         loop {
             match self.compare_digests(parts, &verifier, grant).await {
-                Err(error) => self.prepare_retry(&mut errors, error, grant.is_some()).await?,
+                Err(error) => self.prepare_retry(&mut failure_count, error)?,
                 result => return result,
             }
         }
@@ -146,28 +141,13 @@ impl FillClient {
         self.connection = None;
     }
 
-    /// Selects the origin for the next attempt, or returns `error`. `errors` has the earlier attempts' origins and errors.
-    async fn prepare_retry(
-        &mut self,
-        errors: &mut Vec<(usize, FillError)>,
-        error: FillError,
-        has_grant: bool,
-    ) -> Result<(), FillError> {
-        errors.push((self.origin_index, error));
-        // The origin that is unreachable can hold the cap lease. Another takes it only if the phone returns.
-        let is_return_due = has_grant
-            && errors.len() == self.addresses.len()
-            && errors.iter().any(|(_, error)| matches!(error, FillError::Transport { .. }));
-        let standby = errors.iter().find(|(_, error)| matches!(error, FillError::Refused { status: 503, .. }));
-        self.origin_index = match standby {
-            _ if errors.len() < self.addresses.len() => (self.origin_index + 1) % self.addresses.len(),
-            Some(&(standby_index, _)) if is_return_due => {
-                sleep(RETURN_DELAY).await;
-                standby_index
-            }
-            _ => return Err(errors.pop().expect("`error` has been pushed").1),
-        };
-        self.connection = None;
+    /// Selects the origin for the next attempt, or returns `error` if all have failed.
+    fn prepare_retry(&mut self, failure_count: &mut usize, error: FillError) -> Result<(), FillError> {
+        *failure_count += 1;
+        if *failure_count >= self.addresses.len() {
+            return Err(error);
+        }
+        (self.origin_index, self.connection) = ((self.origin_index + 1) % self.addresses.len(), None);
         Ok(())
     }
 
@@ -216,10 +196,6 @@ impl FillClient {
         expected_bytes: usize,
         inspect_prefix: impl FnMut(&[u8]),
     ) -> Result<Vec<u8>, FillError> {
-        // Only the holder of the cap lease serves a grant, normally origin 0. The others refuse at a very low rate.
-        if grant.is_some() && !std::mem::replace(&mut self.has_used_grant, true) && self.origin_index != 0 {
-            (self.origin_index, self.connection) = (0, None);
-        }
         let (address, path) = (self.addresses[self.origin_index].clone(), format_resource_path(parts, resource));
         match self.get_response(&address, path, resource, grant, expected_bytes, inspect_prefix).await {
             Ok((StatusCode::OK, body)) => Ok(body),

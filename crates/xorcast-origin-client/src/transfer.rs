@@ -144,8 +144,8 @@ impl Publisher {
         }
     }
 
-    /// Writes the published file of `clip` to `output_path`. Outside the placement phase, only the origin with the cap
-    /// lease sends it, so each attempt continues where the previous one has ended.
+    /// Writes the published file of `clip` to `output_path`. Outside the placement phase it is capped,
+    /// so each attempt continues where the previous one has ended.
     pub async fn download_clip(&self, clip: &Clip, output_path: &Path) -> Result<(), PublishError> {
         let describe_error = |cause| format!("cannot write {}: {cause}", output_path.display());
         let file = File::create(output_path).await;

@@ -6,10 +6,8 @@ use rustc_hash::FxHashMap;
 use xorcast_coding::VerifyingKey;
 use xorcast_proto::{
     FetchAuthorization, FetchId, FetchQuery, FetchRejection, FillGrant, GrantSerial, Hash, OriginRequest, PhoneId,
-    PieceIndex, Priority, RequestSerial, Signed, Timestamp,
+    Priority, RequestSerial, Signed, Timestamp,
 };
-
-use crate::redirect::RedirectKey;
 
 /// A `Rescue` grant stays valid this long after its deadline.
 const GRANT_GRACE_PERIOD: Duration = Duration::from_secs(600);
@@ -28,8 +26,8 @@ const EXTENSION_DELAY: Duration = Duration::from_secs(2);
 const MAX_ALLOWANCES: usize = 1 << 22;
 /// An editor's download must start within this time.
 const DOWNLOAD_START_TIMEOUT: Duration = Duration::from_secs(3600);
-/// Stands for every editor in a redirect.
-pub(crate) const EDITOR_PHONE_ID: PhoneId = PhoneId(u64::MAX);
+/// Stands for every editor in an allowance.
+const EDITOR_PHONE_ID: PhoneId = PhoneId(u64::MAX);
 const PRUNE_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -52,8 +50,6 @@ struct AllowanceKey {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Permission {
     key: AllowanceKey,
-    /// Tells the clips of one phone apart. It is 0 for a fill.
-    clip_key: u64,
     pub priority: Priority,
     pub deadline: Timestamp,
     /// A transfer must start by then.
@@ -61,16 +57,8 @@ pub(crate) struct Permission {
 }
 
 impl Permission {
-    pub fn get_redirect_key(&self, last_piece: Option<PieceIndex>) -> RedirectKey {
-        (self.key.phone, self.clip_key, last_piece)
-    }
-
     pub fn is_acceptance(&self) -> bool {
         matches!(self.key.id, AllowanceId::Acceptance(_))
-    }
-
-    pub fn is_download(&self) -> bool {
-        self.key.id == AllowanceId::Download
     }
 
     pub fn is_seek(&self) -> bool {
@@ -85,12 +73,6 @@ pub(crate) struct AuthorizedFetch {
     /// `None` stands for the clip's source piece count.
     pub piece_limit: Option<u32>,
     pub query: FetchQuery,
-}
-
-impl AuthorizedFetch {
-    pub fn get_redirect_key(&self) -> RedirectKey {
-        self.permission.get_redirect_key(self.query.pieces().last().copied())
-    }
 }
 
 /// The result of [`verify_request`].
@@ -115,24 +97,12 @@ pub struct VerifiedFill {
 }
 
 impl VerifiedFill {
-    /// Distinguishes a repetition of this fill, which can move the lease, from the phone's other fills.
-    pub fn with_first_piece(mut self, encoding_hash: &Hash, piece: PieceIndex) -> Self {
-        self.permission.clip_key = get_clip_key(encoding_hash) ^ u64::from(piece);
-        self
-    }
-
     /// Returns the terms of an editor's download of a whole clip. It has a fill's priority, and no limit on its amount.
-    pub fn for_download(now: Timestamp, encoding_hash: &Hash) -> Self {
+    pub fn for_download(now: Timestamp) -> Self {
         let key = AllowanceKey { phone: EDITOR_PHONE_ID, id: AllowanceId::Download, is_for_hashes: false };
         let expires_at = now + DOWNLOAD_START_TIMEOUT;
         Self {
-            permission: Permission {
-                key,
-                clip_key: get_clip_key(encoding_hash),
-                priority: Priority::Fill,
-                deadline: now,
-                expires_at,
-            },
+            permission: Permission { key, priority: Priority::Fill, deadline: now, expires_at },
             byte_limit: u64::MAX,
         }
     }
@@ -152,10 +122,6 @@ pub fn verify_request(coordinator_key: &VerifyingKey, phone: PhoneId, request: O
     }
 }
 
-fn get_clip_key(encoding_hash: &Hash) -> u64 {
-    u64::from_le_bytes(*encoding_hash.first_chunk().expect("a hash has 32 bytes"))
-}
-
 fn verify_authorization(
     coordinator_key: &VerifyingKey,
     authorization: &FetchAuthorization,
@@ -168,7 +134,6 @@ fn verify_authorization(
             let grace_period = if grant.priority == Priority::Rescue { GRANT_GRACE_PERIOD } else { Duration::ZERO };
             let permission = Permission {
                 key: AllowanceKey { phone: grant.phone, id: AllowanceId::Grant(grant.serial), is_for_hashes },
-                clip_key: get_clip_key(&grant.encoding_hash),
                 priority: grant.priority,
                 deadline: grant.deadline,
                 expires_at: grant.deadline + grace_period,
@@ -185,7 +150,6 @@ fn verify_authorization(
             let request = acceptance.request;
             let permission = Permission {
                 key: AllowanceKey { phone: request.phone, id: AllowanceId::Acceptance(request.serial), is_for_hashes },
-                clip_key: get_clip_key(&acceptance.encoding_hash),
                 priority: Priority::Rescue,
                 deadline: acceptance.deadline,
                 expires_at: acceptance.deadline + ACCEPTANCE_GRACE_PERIOD,
@@ -197,7 +161,6 @@ fn verify_authorization(
             let request = acceptance.request;
             let permission = Permission {
                 key: AllowanceKey { phone: request.phone, id: AllowanceId::Seek(request.serial), is_for_hashes },
-                clip_key: get_clip_key(&acceptance.encoding_hash),
                 priority: Priority::Playback,
                 // Seeks are served in the order of their arrival.
                 deadline: Timestamp::default(),
@@ -217,7 +180,7 @@ pub fn verify_fill(
     let grant = coordinator_key.verify(grant).ok().filter(|grant| grant.phone == phone);
     let &FillGrant { byte_count, expires_at, .. } = grant.ok_or(FetchRejection::Unauthorized)?;
     let key = AllowanceKey { phone, id: AllowanceId::Fill { expires_at }, is_for_hashes: false };
-    let permission = Permission { key, clip_key: 0, priority: Priority::Fill, deadline: expires_at, expires_at };
+    let permission = Permission { key, priority: Priority::Fill, deadline: expires_at, expires_at };
     Ok(VerifiedFill { permission, byte_limit: byte_count })
 }
 

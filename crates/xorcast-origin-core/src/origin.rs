@@ -11,25 +11,18 @@ use xorcast_proto::{
 };
 
 use crate::authorization::{Action, Allowances, AuthorizedFetch};
-use crate::lease::CapLease;
 use crate::limiter::RateLimiter;
 use crate::queue::{Entry, FetchKey, TransferQueue};
-use crate::redirect::Redirector;
+use crate::shares::{CapShares, Demand};
 use crate::transfer::{KEEPALIVE_BYTES, MAX_READ_BYTES, Transfer, count_wire_bytes};
-use crate::{ClipPieces, ConnectionId, LeaseRequest, PieceSource, VerifiedFill, VerifiedRequest, Voter};
+use crate::{ClipPieces, ConnectionId, PieceSource, ShareRequest, ShareVote, VerifiedFill, VerifiedRequest, Voter};
 
 /// A phone that does not read takes this much of the cap, plus its socket buffers, before others are served instead.
 pub const CONNECTION_WINDOW_BYTES: u64 = 1 << 20;
-/// A chunk holds at most this many bytes, unless one piece is larger.
-const MAX_CHUNK_BYTES: u64 = 256 * 1024;
-/// A chunk takes at most this much of the cap's time, unless one piece is larger.
-const MAX_CHUNK_SECONDS: f64 = 0.02;
 /// Limits how much a burst of handshakes slows the transfers.
 const CHUNK_BYTES_PER_HANDSHAKE_BYTE: u64 = 4;
-/// A driver can be this late without losing capacity.
-const BURST: Duration = Duration::from_millis(25);
-/// Several origins divide this share of the cap among them, for the messages that they send without the lease.
-const STANDBY_CAP_SHARE: f64 = 0.01;
+/// The base rate saves credit for this long, in addition to one rejection.
+const BASE_BURST_S: f64 = 0.1;
 /// Keepalives take at most this share of the cap, so that a long queue on a small cap still drains.
 const MAX_KEEPALIVE_CAP_SHARE: f64 = 0.5;
 const KEEPALIVE_SCAN_INTERVAL: Duration = Duration::from_millis(20);
@@ -48,7 +41,8 @@ pub struct OriginConfig {
     pub origin_index: u8,
     pub origin_count: u8,
     pub replica_count: u8,
-    pub phone_round_trip: Duration,
+    /// What this origin's link carries. `None` stands for the whole cap.
+    pub link_bytes_per_second: Option<f64>,
     /// A connection gets no chunks while it has this many charged bytes that the driver has not reported to
     /// [`Origin::handle_flush`]. `None` disables flow control.
     pub connection_window_bytes: Option<u64>,
@@ -64,20 +58,10 @@ impl OriginConfig {
             origin_index,
             origin_count,
             replica_count,
-            phone_round_trip: parameters.control_rtt(),
+            link_bytes_per_second: None,
             connection_window_bytes: None,
         }
     }
-
-    /// Returns the rates of the lease's holder and of each origin without the lease.
-    fn split_cap(&self) -> (f64, f64) {
-        let standby_rate = if self.origin_count > 1 { self.cap_bytes_per_second * STANDBY_CAP_SHARE } else { 0.0 };
-        (self.cap_bytes_per_second - standby_rate, standby_rate / f64::from(self.origin_count))
-    }
-}
-
-fn get_max_chunk_bytes(lease_rate: f64) -> u64 {
-    ((lease_rate * MAX_CHUNK_SECONDS) as u64).min(MAX_CHUNK_BYTES)
 }
 
 /// Over any one second, the `charged_bytes` of all origins' outputs sum to at most the cap.
@@ -94,10 +78,10 @@ pub enum OriginOutput {
         byte_count: u64,
         charged_bytes: u64,
     },
-    /// For the voter's [`Origin::handle_lease_request`] or [`crate::LeaseVoter::handle_request`].
-    RequestLease {
+    /// For the voter's [`Origin::handle_share_request`] or [`crate::ShareVoter::handle_request`].
+    RequestShares {
         voter: Voter,
-        request: LeaseRequest,
+        request: ShareRequest,
     },
 }
 
@@ -105,22 +89,9 @@ impl OriginOutput {
     pub fn charged_bytes(&self) -> u64 {
         match self {
             Self::Send { charged_bytes, .. } | Self::SendFill { charged_bytes, .. } => *charged_bytes,
-            Self::RequestLease { .. } => 0,
+            Self::RequestShares { .. } => 0,
         }
     }
-}
-
-/// What an origin knows about which origins the phones reach.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct PhoneContact {
-    /// The last handshake or request of any phone.
-    pub reached_at: Option<Timestamp>,
-    /// A phone has tried the other origins after this time, and has then returned to this one.
-    pub failed_over_at: Option<Timestamp>,
-    /// Like `reached_at`, for capped fills. They use another address, so they do not show that a fetch would arrive.
-    pub fill_reached_at: Option<Timestamp>,
-    /// Like `failed_over_at`, for capped fills.
-    pub fill_failed_over_at: Option<Timestamp>,
 }
 
 /// One origin process. `now` must not decrease between calls.
@@ -133,14 +104,9 @@ pub struct Origin<S: PieceSource> {
     keepalives: VecDeque<ConnectionId>,
     /// Rejections alternate with chunks, so that invalid requests cannot take the cap.
     is_rejection_next: bool,
-    lease: CapLease,
-    was_lease_held: bool,
-    redirector: Redirector,
-    reached_at: Option<Timestamp>,
-    fill_reached_at: Option<Timestamp>,
-    lease_limiter: RateLimiter,
-    standby_limiter: RateLimiter,
-    max_chunk_bytes: u64,
+    shares: CapShares,
+    share_limiter: RateLimiter,
+    base_limiter: RateLimiter,
     uncharged_handshake_bytes: u64,
     next_send: Option<Timestamp>,
     next_keepalive_scan: Timestamp,
@@ -149,56 +115,42 @@ pub struct Origin<S: PieceSource> {
 
 impl<S: PieceSource> Origin<S> {
     pub fn new(now: Timestamp, config: OriginConfig, source: S) -> Self {
-        let (lease_rate, standby_rate) = config.split_cap();
-        // With a smaller burst, each keepalive would discard the credit that a waiting piece has accumulated.
-        let piece_time_s = count_wire_bytes(config.charged_geometry.piece_bytes()) as f64 / lease_rate;
-        let burst = BURST.max(Duration::from_secs_f64(piece_time_s.min(1.0)));
-        let mut standby_limiter = RateLimiter::new(now, standby_rate, 4 * BURST);
-        standby_limiter.take_over(now, count_wire_bytes(0));
-        Self {
+        let mut origin = Self {
             source,
             queue: TransferQueue::new(config.connection_window_bytes),
             allowances: Allowances::default(),
             rejections: VecDeque::new(),
             keepalives: VecDeque::new(),
             is_rejection_next: true,
-            lease: CapLease::new(now, &config),
-            was_lease_held: false,
-            redirector: Redirector::new(config.phone_round_trip),
-            reached_at: None,
-            fill_reached_at: None,
-            lease_limiter: RateLimiter::new(now, lease_rate, burst),
-            standby_limiter,
-            max_chunk_bytes: get_max_chunk_bytes(lease_rate),
+            shares: CapShares::new(now, &config),
+            share_limiter: RateLimiter::default(),
+            base_limiter: RateLimiter::default(),
             uncharged_handshake_bytes: 0,
             next_send: Some(now),
             next_keepalive_scan: now,
             next_source_poll: now,
             config,
-        }
+        };
+        origin.update_limiters(now);
+        origin.base_limiter.take_over();
+        origin
     }
 
     /// `cap_bytes_per_second` must not be lower than before, because another origin may still enforce the earlier cap.
     pub fn raise_cap(&mut self, now: Timestamp, cap_bytes_per_second: f64, config_revision: u64) {
         self.config = OriginConfig { cap_bytes_per_second, config_revision, ..self.config };
-        let (lease_rate, standby_rate) = self.config.split_cap();
-        self.lease_limiter.set_rate(lease_rate);
-        self.standby_limiter.set_rate(standby_rate);
-        self.lease.set_cap(&self.config);
-        (self.max_chunk_bytes, self.next_send) = (get_max_chunk_bytes(lease_rate), Some(now));
+        self.shares.set_cap(&self.config);
+        self.next_send = Some(now);
     }
 
-    pub fn holds_lease(&self, now: Timestamp) -> bool {
-        self.lease.is_held(now)
+    /// Returns whether enough voters answer, so that the origin gets shares for its transfers.
+    pub fn is_serving(&self, now: Timestamp) -> bool {
+        self.shares.is_serving(now)
     }
 
-    pub fn get_phone_contact(&self) -> PhoneContact {
-        PhoneContact {
-            reached_at: self.reached_at,
-            failed_over_at: self.redirector.failed_over_at,
-            fill_reached_at: self.fill_reached_at,
-            fill_failed_over_at: self.redirector.fill_failed_over_at,
-        }
+    /// Returns how many of the [`crate::SHARE_COUNT`] shares the origin holds.
+    pub fn count_shares(&self, now: Timestamp) -> usize {
+        self.shares.count_held_shares(now)
     }
 
     pub fn count_open_transfers(&self) -> usize {
@@ -210,10 +162,9 @@ impl<S: PieceSource> Origin<S> {
         self.queue.get_highest_priority(connection)
     }
 
-    /// Adds the bytes of a connection's handshake to the charge of the next chunks. Only the lease holder has chunks.
+    /// Adds the bytes of a connection's handshake to the charge of the next chunks.
     pub fn handle_handshake(&mut self, now: Timestamp, byte_count: u64) {
-        self.reached_at = Some(now);
-        if self.lease.is_held(now) {
+        if self.is_serving(now) {
             self.uncharged_handshake_bytes += byte_count;
         }
     }
@@ -226,12 +177,9 @@ impl<S: PieceSource> Origin<S> {
         request: VerifiedRequest,
         outputs: &mut Vec<OriginOutput>,
     ) {
-        self.reached_at = Some(now);
+        self.shares.schedule_review(now);
         let key = (connection, request.id);
         self.remove_transfer(key);
-        if let Action::Fetch(fetch) = &request.action {
-            self.redirector.record_fetch(now, connection, fetch.get_redirect_key(), &self.lease);
-        }
         match request.action {
             Action::Cancel => {}
             Action::Reject => self.reject_fetch(key, FetchRejection::Unauthorized),
@@ -258,14 +206,11 @@ impl<S: PieceSource> Origin<S> {
         outputs: &mut Vec<OriginOutput>,
     ) {
         let (key, mut permission) = ((connection, 0), fill.permission);
-        if !permission.is_download() {
-            self.fill_reached_at = Some(now);
-        }
+        self.shares.schedule_review(now);
         // A signature alone completes pieces that the phone has from the radio, and its wait would hold a connection.
         if byte_count == 0 {
             permission.deadline = now;
         }
-        self.redirector.record_fetch(now, connection, permission.get_redirect_key(None), &self.lease);
         self.remove_transfer(key);
         if !self.queue.has_capacity(connection, permission.priority) {
             self.reject_fetch(key, FetchRejection::Unavailable);
@@ -295,64 +240,37 @@ impl<S: PieceSource> Origin<S> {
         self.queue.record_flushed(connection, u64::MAX);
     }
 
-    /// Returns whether this origin votes for the candidate. If so, it sends its waiting phones to other origins.
-    pub fn handle_lease_request(
-        &mut self,
-        now: Timestamp,
-        request: LeaseRequest,
-        outputs: &mut Vec<OriginOutput>,
-    ) -> bool {
-        let is_yielding = self.lease.is_held(now) && request.bid.is_needed && !self.lease.latencies.is_slow();
-        let is_granted = self.lease.handle_request(now, request, self.find_bid_priority(now));
-        if is_granted {
-            if is_yielding {
-                self.redirector.record_yield(now);
-            }
-            self.redirect_phones(now);
-        }
-        self.handle_timeout(now, outputs);
-        is_granted
+    /// Returns this origin's vote as one of the voters, if it gives one.
+    pub fn handle_share_request(&mut self, now: Timestamp, request: ShareRequest) -> Option<ShareVote> {
+        self.shares.handle_request(now, request)
     }
 
-    /// Reports that `voter` has granted `request`.
-    pub fn handle_lease_vote(
+    /// Reports that `voter` has answered `request`.
+    pub fn handle_share_vote(
         &mut self,
         now: Timestamp,
-        voter: Voter,
-        request: LeaseRequest,
+        (voter, request): (Voter, ShareRequest),
+        vote: ShareVote,
         outputs: &mut Vec<OriginOutput>,
     ) {
-        self.was_lease_held &= self.lease.is_held(now);
-        self.lease.handle_vote(now, voter, request);
+        // Shares that have expired since the last update must add no credit.
+        self.update_limiters(now);
+        self.shares.handle_vote(now, voter, request, vote);
         self.handle_timeout(now, outputs);
-    }
-
-    /// Reports that `voter` has refused `request`, or has not answered it.
-    pub fn handle_lease_failure(&mut self, now: Timestamp, voter: Voter, request: LeaseRequest) {
-        self.lease.latencies.record_answer(now, voter, request.sent_at);
     }
 
     pub fn next_timeout(&self) -> Option<Timestamp> {
         let keepalive_scan = (self.queue.entry_count() > 0).then_some(self.next_keepalive_scan);
         let source_poll = (!self.queue.loading_keys().is_empty()).then_some(self.next_source_poll);
-        [self.next_send, keepalive_scan, source_poll, self.lease.next_timeout()].into_iter().flatten().min()
+        [self.next_send, keepalive_scan, source_poll, self.shares.next_timeout()].into_iter().flatten().min()
     }
 
     pub fn handle_timeout(&mut self, now: Timestamp, outputs: &mut Vec<OriginOutput>) {
-        if self.lease.is_request_due(now) {
-            if self.lease.latencies.exceeds_vote_lifetime() {
-                self.redirector.clear_waits();
-            }
-            self.lease.request_votes(now, self.find_bid_priority(now), outputs);
+        self.update_limiters(now);
+        if self.shares.next_timeout().is_some_and(|time| now >= time) {
+            self.shares.review_claim(now, self.measure_demand(now), outputs);
+            self.update_limiters(now);
         }
-        let is_lease_held = self.lease.is_held(now);
-        if is_lease_held && !self.was_lease_held {
-            let max_payload_bytes = self.max_chunk_bytes.max(self.config.charged_geometry.piece_bytes());
-            let chunk_bytes = count_wire_bytes(max_payload_bytes);
-            self.lease_limiter.take_over(now, chunk_bytes + chunk_bytes / CHUNK_BYTES_PER_HANDSHAKE_BYTE);
-            self.redirector.record_acquisition();
-        }
-        self.was_lease_held = is_lease_held;
         if now >= self.next_source_poll {
             self.next_source_poll = now + SOURCE_POLL_INTERVAL;
             self.poll_loading_fetches(now);
@@ -366,29 +284,46 @@ impl<S: PieceSource> Origin<S> {
                 .list_expired_keys(now)
                 .into_iter()
                 .for_each(|key| self.reject_fetch(key, FetchRejection::Expired));
-            if self.lease.is_overdue(now) {
-                self.redirect_phones(now);
+            if self.shares.is_overdue(now) {
+                self.redirect_phones();
             }
             self.schedule_keepalives(now);
         }
         self.next_send = self.send_messages(now, outputs).err();
     }
 
-    fn find_bid_priority(&self, now: Timestamp) -> Option<Priority> {
-        let holds_lease = self.lease.is_held(now);
-        let is_selected = |connection| holds_lease || self.redirector.is_kept(now, connection);
-        (holds_lease || self.redirector.has_waits(now)).then(|| self.queue.find_first_priority(is_selected)).flatten()
+    fn update_limiters(&mut self, now: Timestamp) {
+        let (budget, previous_rate) = (self.shares.budget, self.share_limiter.get_rate());
+        let rate = budget.get_rate(self.shares.count_held_shares(now));
+        self.share_limiter.max_window_bytes = budget.total_rate as u64;
+        self.share_limiter.update_rate(now, rate, if rate > 0.0 { budget.get_max_credit(rate) } else { 0.0 });
+        if budget.is_exclusive && previous_rate == 0.0 {
+            self.share_limiter.take_over();
+        }
+        self.base_limiter.max_window_bytes = budget.base_rate as u64;
+        self.base_limiter.update_rate(
+            now,
+            budget.base_rate,
+            budget.base_rate * BASE_BURST_S + count_wire_bytes(0) as f64,
+        );
     }
 
-    /// Rejects the transfers that do not wait for the lease.
-    fn redirect_phones(&mut self, now: Timestamp) {
-        let mut connections = self.queue.list_connections();
-        connections.retain(|&connection| !self.redirector.is_kept(now, connection));
-        for connection in connections {
+    fn measure_demand(&self, now: Timestamp) -> Demand {
+        let mut demand = Demand::measure(now, self.queue.list_sendable_bytes());
+        let budget = &self.shares.budget;
+        if !budget.is_exclusive {
+            let keepalive_interval = ORIGIN_KEEPALIVE_INTERVAL - KEEPALIVE_SCAN_INTERVAL;
+            let keepalive_bytes = self.queue.count_waiting_connections() as u64 * KEEPALIVE_BYTES;
+            demand
+                .add_urgent_rate((keepalive_bytes as f64 / keepalive_interval.as_secs_f64() - budget.base_rate) as u64);
+        }
+        demand
+    }
+
+    /// Rejects every transfer, so that its phone tries another origin.
+    fn redirect_phones(&mut self) {
+        for connection in self.queue.list_connections() {
             for key in self.queue.list_keys(connection) {
-                if let Some(redirect_key) = self.queue.get_entry(key).map(|entry| entry.get_redirect_key()) {
-                    self.redirector.record_redirect(now, redirect_key);
-                }
                 self.reject_fetch(key, FetchRejection::Unavailable);
             }
         }
@@ -454,12 +389,13 @@ impl<S: PieceSource> Origin<S> {
             self.send_control_message(now, connection, OriginResponse::Keepalive, KEEPALIVE_BYTES, outputs)?;
             self.keepalives.pop_front();
         }
-        let mut read_bytes = 0;
+        let (mut read_bytes, rate) = (0, self.share_limiter.get_rate());
+        let max_chunk_bytes = self.shares.budget.get_max_chunk_bytes(rate);
         loop {
             if read_bytes >= MAX_READ_BYTES {
                 return Err(now);
             }
-            let first = if self.was_lease_held { self.queue.get_first() } else { None };
+            let first = if rate > 0.0 { self.queue.get_first() } else { None };
             if let Some(&((connection, id), reason)) = self.rejections.front()
                 && (self.is_rejection_next || first.is_none())
             {
@@ -474,14 +410,13 @@ impl<S: PieceSource> Origin<S> {
                 self.reject_fetch(key, FetchRejection::Expired);
                 continue;
             }
-            let chunk_bytes = transfer.measure_chunk(self.max_chunk_bytes);
+            let chunk_bytes = transfer.measure_chunk(max_chunk_bytes);
             let handshake_bytes = self.uncharged_handshake_bytes.min(chunk_bytes / CHUNK_BYTES_PER_HANDSHAKE_BYTE);
-            // Under a small cap, the chunk must still fit into one second beside the keepalives.
-            let handshake_bytes = handshake_bytes.min(self.lease_limiter.get_rate().saturating_sub(chunk_bytes) / 2);
+            let handshake_bytes = handshake_bytes.min(self.share_limiter.count_spare_bytes(chunk_bytes));
             let charged_bytes = chunk_bytes + handshake_bytes;
-            self.lease_limiter.try_charge(now, charged_bytes)?;
-            read_bytes += transfer.measure_read(self.max_chunk_bytes);
-            let Some(chunk) = transfer.take_chunk(key.0, key.1, self.max_chunk_bytes, charged_bytes) else {
+            self.share_limiter.try_charge(charged_bytes)?;
+            read_bytes += transfer.measure_read(max_chunk_bytes);
+            let Some(chunk) = transfer.take_chunk(key.0, key.1, max_chunk_bytes, charged_bytes) else {
                 self.reject_fetch(key, FetchRejection::Unavailable);
                 continue;
             };
@@ -504,8 +439,9 @@ impl<S: PieceSource> Origin<S> {
         charged_bytes: u64,
         outputs: &mut Vec<OriginOutput>,
     ) -> Result<(), Timestamp> {
-        let limiter = if self.was_lease_held { &mut self.lease_limiter } else { &mut self.standby_limiter };
-        limiter.try_charge(now, charged_bytes)?;
+        if let Err(base_time) = self.base_limiter.try_charge(charged_bytes) {
+            self.share_limiter.try_charge(charged_bytes).map_err(|share_time| share_time.min(base_time))?;
+        }
         self.queue.record_sent(now, connection, charged_bytes);
         outputs.push(OriginOutput::Send { connection, response, charged_bytes });
         Ok(())

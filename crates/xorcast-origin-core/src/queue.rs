@@ -7,8 +7,7 @@ use xorcast_proto::{FetchId, Priority, Timestamp};
 
 use crate::ClipPieces;
 use crate::authorization::AuthorizedFetch;
-use crate::redirect::RedirectKey;
-use crate::transfer::Transfer;
+use crate::transfer::{Transfer, count_wire_bytes};
 
 /// Further fetches of the connection are `Unavailable`.
 pub const MAX_FETCHES_PER_CONNECTION: usize = 1024;
@@ -35,13 +34,6 @@ impl<C: ClipPieces> Entry<C> {
         match self {
             Self::Loading(fetch) => fetch.permission.priority,
             Self::Ready(transfer) => transfer.permission.priority,
-        }
-    }
-
-    pub fn get_redirect_key(&self) -> RedirectKey {
-        match self {
-            Self::Loading(fetch) => fetch.get_redirect_key(),
-            Self::Ready(transfer) => transfer.get_redirect_key(),
         }
     }
 }
@@ -133,13 +125,27 @@ impl<C: ClipPieces> TransferQueue<C> {
         Some((key, transfer))
     }
 
-    /// Returns the priority of the transfer to serve next among the connections that `is_selected` accepts.
-    pub fn find_first_priority(&self, is_selected: impl Fn(ConnectionId) -> bool) -> Option<Priority> {
-        self.sendable.iter().find(|(_, key)| is_selected(key.0)).map(|(rank, _)| rank.0)
+    /// Returns the priority and the deadline of each transfer in service order, with the bytes that fit its connection's window.
+    pub fn list_sendable_bytes(&self) -> impl Iterator<Item = (Priority, Timestamp, u64)> {
+        let mut free_bytes_by_connection = FxHashMap::default();
+        self.sendable.iter().map(move |(&(priority, deadline, ..), (connection, id))| {
+            let state = &self.connections[connection];
+            let Entry::Ready(transfer) = &state.entries[id].1 else { unreachable!("fetch {id} is sendable") };
+            let get_free_bytes = || self.window_bytes.map_or(u64::MAX, |bytes| bytes - state.unflushed_bytes);
+            let free_bytes = free_bytes_by_connection.entry(connection).or_insert_with(get_free_bytes);
+            let byte_count = count_wire_bytes(transfer.count_unsent_bytes()).min(*free_bytes);
+            *free_bytes -= byte_count;
+            (priority, deadline, byte_count)
+        })
     }
 
     pub fn get_highest_priority(&self, connection: ConnectionId) -> Option<Priority> {
         self.connections.get(&connection)?.entries.values().map(|(_, entry)| entry.get_priority()).min()
+    }
+
+    /// Counts the connections that get keepalives while they wait.
+    pub fn count_waiting_connections(&self) -> usize {
+        self.connections.values().filter(|state| state.last_sent_at.is_some() && state.unflushed_bytes == 0).count()
     }
 
     pub fn list_connections(&self) -> Vec<ConnectionId> {

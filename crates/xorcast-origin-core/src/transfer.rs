@@ -6,7 +6,6 @@ use std::sync::Arc;
 use xorcast_proto::{FetchId, FetchQuery, FetchRejection, Timestamp};
 
 use crate::authorization::Permission;
-use crate::redirect::RedirectKey;
 use crate::selection::Selection;
 use crate::{ClipPieces, ConnectionId, OriginOutput};
 
@@ -79,11 +78,6 @@ impl<C: ClipPieces> Transfer<C> {
         if self.permission.is_acceptance() { self.unit_bytes * self.unsent_units.end } else { u64::MAX }
     }
 
-    pub fn get_redirect_key(&self) -> RedirectKey {
-        let last_piece = self.selection.as_ref().and_then(|selection| selection.query.pieces().last().copied());
-        self.permission.get_redirect_key(last_piece)
-    }
-
     pub fn is_fill(&self) -> bool {
         self.selection.is_none()
     }
@@ -101,6 +95,10 @@ impl<C: ClipPieces> Transfer<C> {
     pub fn count_unsent(&self) -> u64 {
         let symbol_count = self.selection.as_ref().map_or(1, |selection| selection.unit_symbol_count);
         (self.unsent_units.end - self.unsent_units.start.max(self.header_units)) * symbol_count
+    }
+
+    pub fn count_unsent_bytes(&self) -> u64 {
+        (self.unsent_units.end - self.unsent_units.start) * self.unit_bytes
     }
 
     fn count_chunk_units(&self, max_chunk_bytes: u64) -> u64 {

@@ -51,14 +51,7 @@ impl ClusterLinks {
         for (index, peer) in peers {
             tasks.spawn(context.access.clone().follow_origin(self.origin_client.clone(), peer.http_address.clone()));
             let (address, client) = (peer.http_address.clone(), self.origin_client.clone());
-            let request_votes = context.pacer.clone().request_votes(Voter::Origin(index), address, client);
-            let mut is_caught_up = context.surveyor.is_caught_up.subscribe();
-            // Until it has caught up, this origin displaces no other. The replicas still elect it if it is alone.
-            tasks.spawn(async move {
-                if is_caught_up.wait_for(|&is_caught_up| is_caught_up).await.is_ok() {
-                    request_votes.await;
-                }
-            });
+            tasks.spawn(context.pacer.clone().request_votes(Voter::Origin(index), address, client));
         }
         let base_urls: Vec<_> = config.coordinators.iter().map(|replica| replica.api_address.format_url("")).collect();
         for (index, replica) in config.coordinators.iter().enumerate() {
@@ -70,7 +63,7 @@ impl ClusterLinks {
             ));
             let api = self.create_api_client(vec![base_urls[index].clone()]);
             tasks.spawn(context.access.clone().follow_replica(index, api.clone()));
-            tasks.spawn(report_to_replica(context.clone(), origin_index, index, api));
+            tasks.spawn(report_to_replica(context.clone(), origin_index, api));
         }
         tasks.spawn(context.access.clone().return_revocations(self.create_api_client(base_urls.clone())));
         tasks.spawn(follow_catalog(context.clone(), self.create_api_client(base_urls)));

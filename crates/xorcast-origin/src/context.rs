@@ -13,7 +13,6 @@ use crate::library::Library;
 use crate::metrics::Metrics;
 use crate::pacer::PacerHandle;
 use crate::surveyor::Surveyor;
-use crate::voter_probes::VoterProbes;
 
 pub struct Context {
     /// The configuration at the start.
@@ -23,10 +22,10 @@ pub struct Context {
     pub signing_key: SigningKey,
     pub access: Arc<AccessControl>,
     pub archive: Arc<ArchiveHost>,
+    pub phone_contact: crate::phone_contact::PhoneContact,
     pub library: Arc<Library>,
     pub collector: GarbageCollector,
     pub surveyor: Surveyor,
-    pub voter_probes: VoterProbes,
     pub disk_monitor: DiskMonitor,
     pub pacer: PacerHandle,
     /// The connections whose latest response is outside the cap.

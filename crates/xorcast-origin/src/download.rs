@@ -1,11 +1,11 @@
 //! Keeps an editor's download of a whole clip under the cap outside the placement phase.
 //!
-//! It is paced like a fill, so the loss of the lease aborts it. The editor continues at another origin with `Range`.
+//! It is paced like a fill, so the loss of the origin's quorum aborts it. The editor continues at another origin with `Range`.
 
 use std::sync::Arc;
 
 use axum::body::{Body, BodyDataStream};
-use axum::extract::{Path, Request, State};
+use axum::extract::{Request, State};
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::Response;
@@ -15,17 +15,16 @@ use xorcast_api::Phase;
 use xorcast_net::{ConnectionHandle, Scope, get_timestamp};
 use xorcast_origin_client::protocol::PLAYBACK_HEADER;
 use xorcast_origin_core::VerifiedFill;
-use xorcast_proto::{FetchRejection, Hash};
+use xorcast_proto::FetchRejection;
 
 use crate::context::Context;
 use crate::fill::{FREE_CHUNK_BYTES, HTTP_HEADER_BYTES};
 use crate::free_responses::get_connection;
-use crate::http_error::{HttpError, parse_path_hash};
+use crate::http_error::HttpError;
 use crate::pacer::{Command, PacedConnection};
 
 pub async fn pace_download(
     State(context): State<Arc<Context>>,
-    Path(encoding_hash): Path<String>,
     request: Request,
     next: Next,
 ) -> Result<Response, HttpError> {
@@ -46,7 +45,6 @@ pub async fn pace_download(
     }
     let mut download = Download {
         context,
-        encoding_hash: parse_path_hash(&encoding_hash)?,
         chunks: body.into_data_stream(),
         buffer: Bytes::new(),
         unsent_bytes: size_bytes - offset.unwrap_or(0),
@@ -73,7 +71,6 @@ fn parse_range_start(headers: &HeaderMap) -> Option<usize> {
 
 struct Download {
     context: Arc<Context>,
-    encoding_hash: Hash,
     chunks: BodyDataStream,
     /// The unread part of the last of `chunks`.
     buffer: Bytes,
@@ -110,7 +107,7 @@ impl Download {
                 let connection = self.context.pacer.open_connection().await;
                 let command = Command::Fill {
                     connection: connection.id,
-                    fill: VerifiedFill::for_download(get_timestamp(), &self.encoding_hash),
+                    fill: VerifiedFill::for_download(get_timestamp()),
                     byte_count: self.unsent_bytes as u64,
                     header_bytes: self.uncharged_header_bytes as u64,
                 };

@@ -49,10 +49,12 @@ async fn serve_connection(context: &Context, acceptor: &Acceptor, stream: Accept
     let connection_id = connection.id;
     context.pacer.send_command(Command::Classify(connection_id, handle)).await;
     context.pacer.send_command(Command::Handshake { byte_count: context.handshake_bytes }).await;
+    context.phone_contact.record_connection(phone);
     let read_requests = async {
         loop {
             let request = reader.receive().await?;
             context.access.check_claims(claims).map_err(|error| ConnectError::Rejected(error.into()))?;
+            context.phone_contact.record_request();
             let request = verify_request(&context.config.trust.coordinator_key, phone, request);
             context.pacer.send_command(Command::Request(connection_id, request)).await;
         }

@@ -63,10 +63,7 @@ pub async fn get_fill(
     reader.fill_buffer(FREE_CHUNK_BYTES)?;
     if capped_fill.is_none() {
         context.metrics.free_fill_bytes.inc_by(reader.count_remaining() as u64);
-        // A phone with a grant takes a reset for a failure of this origin, and moves the lease.
-        let is_resettable = !headers.contains_key(FILL_GRANT_HEADER);
-        get_connection(&extensions)
-            .inspect(|connection| context.free_connections.add_connection(connection, is_resettable));
+        get_connection(&extensions).inspect(|connection| context.free_connections.add_connection(connection, true));
     }
     let headers = [
         (header::CONTENT_TYPE, HeaderValue::from_static("application/octet-stream")),
@@ -74,7 +71,7 @@ pub async fn get_fill(
         (header::CONTENT_LENGTH, reader.count_remaining().into()),
     ];
     let body = match capped_fill {
-        Some(fill) => pace_body(&context, fill.with_first_piece(&parts[0].0, parts[0].1[0]), reader).await?,
+        Some(fill) => pace_body(&context, fill, reader).await?,
         None => Body::from_stream(stream::iter(std::iter::from_fn(move || {
             (reader.count_remaining() > 0).then(|| reader.read_chunk(FREE_CHUNK_BYTES, usize::MAX))
         }))),

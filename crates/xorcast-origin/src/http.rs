@@ -15,7 +15,7 @@ use xorcast_api::{ARCHIVE_PATH, Phase, RETENTION_PATH, REVOKED_TOKENS_PATH};
 use xorcast_net::{NODE_REPORT_PATH, NodeReport, Scope, classify_request, get_timestamp, has_same_protocol};
 use xorcast_origin_client::INSPECTIONS_PATH;
 use xorcast_origin_client::protocol::UPLOAD_CHECK_PATH;
-use xorcast_origin_core::{LeaseRequest, PhoneContact};
+use xorcast_origin_core::{ShareRequest, ShareVote};
 
 use crate::archive::answer_archive_request;
 use crate::context::Context;
@@ -23,7 +23,7 @@ use crate::download::pace_download;
 use crate::free_responses::get_connection;
 use crate::http_error::HttpError;
 use crate::inspection::post_inspections;
-use crate::pacer::{Command, LEASE_PATH};
+use crate::pacer::Command;
 use crate::retained_clips::{STORED_FILES_PATH, list_stored_files, restart_retention};
 use crate::{fill, upload};
 
@@ -41,10 +41,9 @@ pub fn build_router(context: Arc<Context>, token: &xorcast_net::Token) -> Router
     let started_at = get_timestamp();
     let get_node_report = async move |state: State<Arc<Context>>| {
         let config = state.latest_config.borrow().clone();
-        let report = NodeReport::new(config.revision, &config, started_at);
+        let mut report = NodeReport::new(config.revision, &config, started_at);
+        state.phone_contact.add_to_report(&mut report);
         let disk_fault = state.disk_monitor.get_fault().map(|fault| fault.to_string());
-        let PhoneContact { reached_at, failed_over_at, fill_reached_at, fill_failed_over_at } =
-            state.pacer.get_phone_contact();
         let is_ready = check_service(&state).is_ok();
         Json(NodeReport {
             is_ready,
@@ -53,10 +52,6 @@ pub fn build_router(context: Arc<Context>, token: &xorcast_net::Token) -> Router
             disk_fault,
             archive_fault: state.archive.get_fault(),
             abandoned_logs: state.archive.list_abandoned_logs().iter().map(|path| path.display().to_string()).collect(),
-            reached_at,
-            failed_over_at,
-            fill_reached_at,
-            fill_failed_over_at,
             ..report
         })
     };
@@ -70,7 +65,7 @@ pub fn build_router(context: Arc<Context>, token: &xorcast_net::Token) -> Router
         .route_layer(from_fn_with_state(context.clone(), abort_at_revocation))
         .route(UPLOAD_CHECK_PATH, get(upload::check_editor))
         .route(STORED_FILES_PATH, get(list_stored_files))
-        .route(LEASE_PATH, post(answer_lease_request))
+        .route(xorcast_api::ORIGIN_SHARES_PATH, post(answer_share_request))
         .route(NODE_REPORT_PATH, get(get_node_report))
         .route(REVOKED_TOKENS_PATH, get(list_revoked_tokens))
         .route(ARCHIVE_PATH, post(answer_archive_request).layer(DefaultBodyLimit::max(MAX_ARCHIVE_REQUEST_BYTES)))
@@ -107,18 +102,18 @@ async fn abort_at_revocation(
     })
 }
 
-async fn answer_lease_request(
+async fn answer_share_request(
     State(context): State<Arc<Context>>,
     headers: HeaderMap,
-    Json(request): Json<LeaseRequest>,
-) -> Result<Json<bool>, HttpError> {
+    Json(request): Json<ShareRequest>,
+) -> Result<Json<Option<ShareVote>>, HttpError> {
     context.access.authenticate_request(&headers)?.require_scope(Scope::Origin)?;
     if !has_same_protocol(&headers) {
-        return Ok(Json(false));
+        return Ok(Json(None));
     }
     let (reply, vote) = oneshot::channel();
-    context.pacer.send_command(Command::LeaseRequest(request, reply)).await;
-    Ok(Json(vote.await.unwrap_or(false)))
+    context.pacer.send_command(Command::ShareRequest(request, reply)).await;
+    Ok(Json(vote.await.unwrap_or(None)))
 }
 
 async fn get_readiness(State(context): State<Arc<Context>>) -> Result<Json<Phase>, HttpError> {

@@ -27,6 +27,7 @@ mod library_source;
 mod maintenance;
 mod metrics;
 mod pacer;
+mod phone_contact;
 mod region;
 mod retained_clips;
 mod server;
@@ -38,7 +39,6 @@ mod survey;
 mod surveyor;
 mod upload;
 mod verification_mark;
-mod voter_probes;
 
 pub use archive::get_archive_path;
 pub use server::{DEFAULT_RETENTION, OriginOptions, OriginServer, StartError};

@@ -32,8 +32,10 @@ define_metrics! {
     rejections: Family<[(&'static str, String); 1], Counter>,
     /// The egress cap of all origins together.
     cap_bytes_per_second: Gauge,
-    /// 1 while this origin holds the cap lease.
+    /// 1 while this origin can lease shares of the cap.
     holds_lease: Gauge,
+    /// How many of the cap's 64 shares it holds.
+    cap_shares: Gauge,
     /// Queued and running fetches and capped fills.
     open_transfers: Gauge,
     /// Clips on disk at the last comparison with the catalog.

@@ -1,7 +1,7 @@
-//! The task that drives the state machine, and the tasks that carry its lease requests.
+//! The task that drives the state machine, and the tasks that carry its share requests.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -11,23 +11,19 @@ use tokio::time::Instant;
 use xorcast_net::{Address, BulkGroup, ConnectionClass, ConnectionHandle, get_timestamp, sleep_until};
 use xorcast_origin_client::protocol::send_request;
 use xorcast_origin_core::{
-    CAP_LEASE_DURATION, CAP_LEASE_RENEWAL_INTERVAL, CONNECTION_WINDOW_BYTES, ConnectionId, LeaseRequest, Origin,
-    OriginConfig, OriginOutput, PhoneContact, VerifiedFill, VerifiedRequest, Voter,
+    CONNECTION_WINDOW_BYTES, ConnectionId, MIN_SHARE_REQUEST_INTERVAL, Origin, OriginConfig, OriginOutput,
+    ShareRequest, ShareVote, VOTE_DURATION, VerifiedFill, VerifiedRequest, Voter,
 };
 use xorcast_proto::{FetchRejection, OriginResponse, Priority, Timestamp};
 
 use crate::egress_log::EgressLog;
 use crate::free_responses::PauseSchedule;
 use crate::library_source::LibrarySource;
-use crate::lock_mutex;
 use crate::metrics::Metrics;
 
-/// Origins and coordinator replicas answer lease requests at this path.
-pub const LEASE_PATH: &str = "/v1/origin-lease";
-const LEASE_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+const SHARE_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// Per voter. It sustains the renewal interval at every round trip that is shorter than a vote.
-const MAX_PENDING_LEASE_REQUESTS: usize =
-    (CAP_LEASE_DURATION.as_millis() / CAP_LEASE_RENEWAL_INTERVAL.as_millis()) as usize;
+const MAX_PENDING_SHARE_REQUESTS: usize = (VOTE_DURATION.as_millis() / MIN_SHARE_REQUEST_INTERVAL.as_millis()) as usize;
 /// A connection with this many unwritten messages is closed.
 const MAX_QUEUED_OUTPUTS: usize = 32_768;
 /// With this many commands waiting, connections stop reading.
@@ -51,15 +47,14 @@ pub enum Command {
         connection: ConnectionId,
         charged_bytes: u64,
     },
-    LeaseRequest(LeaseRequest, oneshot::Sender<bool>),
-    LeaseVote(Voter, LeaseRequest),
-    LeaseFailure(Voter, LeaseRequest),
+    ShareRequest(ShareRequest, oneshot::Sender<Option<ShareVote>>),
+    ShareVote((Voter, ShareRequest), ShareVote),
     RaiseCap {
         bytes_per_second: f64,
         config_revision: u64,
     },
-    /// The pacer puts its newest lease request for this voter into the channel.
-    SetVoter(Voter, watch::Sender<Option<LeaseRequest>>),
+    /// The pacer puts its newest share request for this voter into the channel.
+    SetVoter(Voter, watch::Sender<Option<ShareRequest>>),
 }
 
 #[derive(Clone)]
@@ -68,7 +63,6 @@ pub struct PacerHandle {
     /// Holds at most one element per connection.
     disconnects: mpsc::UnboundedSender<ConnectionId>,
     connection_count: Arc<AtomicU64>,
-    phone_contact: Arc<Mutex<PhoneContact>>,
 }
 
 /// Dropping it cancels the connection's transfers.
@@ -79,35 +73,29 @@ pub struct PacedConnection {
 }
 
 impl PacerHandle {
-    pub fn get_phone_contact(&self) -> PhoneContact {
-        *lock_mutex(&self.phone_contact)
-    }
-
     pub async fn send_command(&self, command: Command) {
         // The pacer ends only at shutdown, which also closes every connection's outputs.
         let _ = self.commands.send(command).await;
     }
 
-    /// Sends the newest lease request to `voter`, without waiting for the previous answer.
+    /// Sends the newest share request to `voter`, without waiting for the previous answer.
     pub async fn request_votes(self, voter: Voter, address: Address, http_client: reqwest::Client) {
-        let ((sender, mut requests), url) = (watch::channel(None), address.format_url(LEASE_PATH));
+        let ((sender, mut requests), url) = (watch::channel(None), address.format_url(xorcast_api::ORIGIN_SHARES_PATH));
         self.send_command(Command::SetVoter(voter, sender)).await;
         let mut pending_requests = JoinSet::new();
         while requests.changed().await.is_ok() {
             // A finished task stays in the set until it is joined.
-            if pending_requests.len() >= MAX_PENDING_LEASE_REQUESTS {
+            if pending_requests.len() >= MAX_PENDING_SHARE_REQUESTS {
                 pending_requests.join_next().await;
             }
             let Some(request) = *requests.borrow_and_update() else { continue };
-            let http_request = http_client.post(&url).json(&request).timeout(LEASE_REQUEST_TIMEOUT);
+            let http_request = http_client.post(&url).json(&request).timeout(SHARE_REQUEST_TIMEOUT);
             let pacer = self.clone();
             pending_requests.spawn(async move {
                 if let Ok(response) = send_request(http_request).await
-                    && let Ok(true) = response.json().await
+                    && let Ok(Some(vote)) = response.json().await
                 {
-                    pacer.send_command(Command::LeaseVote(voter, request)).await;
-                } else {
-                    pacer.send_command(Command::LeaseFailure(voter, request)).await;
+                    pacer.send_command(Command::ShareVote((voter, request), vote)).await;
                 }
             });
         }
@@ -153,7 +141,7 @@ pub struct Pacer {
     disconnects: mpsc::UnboundedReceiver<ConnectionId>,
     connections: FxHashMap<ConnectionId, mpsc::Sender<OriginOutput>>,
     fetch_connections: FxHashMap<ConnectionId, ConnectionHandle>,
-    voters: FxHashMap<Voter, watch::Sender<Option<LeaseRequest>>>,
+    voters: FxHashMap<Voter, watch::Sender<Option<ShareRequest>>>,
     free_connections: BulkGroup,
     pause_schedule: PauseSchedule,
     egress_log: Option<EgressLog>,
@@ -177,7 +165,6 @@ impl Pacer {
                 commands: command_sender,
                 disconnects: disconnect_sender,
                 connection_count: Arc::default(),
-                phone_contact: Arc::default(),
             },
             free_connections,
             pause_schedule: PauseSchedule::new(Instant::now(), config.cap_bytes_per_second),
@@ -236,11 +223,8 @@ impl Pacer {
                 self.origin.handle_flush(now, connection, charged_bytes, outputs);
                 self.update_class(connection);
             }
-            Command::LeaseRequest(request, reply) => {
-                _ = reply.send(self.origin.handle_lease_request(now, request, outputs))
-            }
-            Command::LeaseVote(voter, request) => self.origin.handle_lease_vote(now, voter, request, outputs),
-            Command::LeaseFailure(voter, request) => self.origin.handle_lease_failure(now, voter, request),
+            Command::ShareRequest(request, reply) => _ = reply.send(self.origin.handle_share_request(now, request)),
+            Command::ShareVote(request, vote) => self.origin.handle_share_vote(now, request, vote, outputs),
             Command::SetVoter(voter, requests) => _ = self.voters.insert(voter, requests),
             Command::RaiseCap { bytes_per_second, config_revision } => {
                 self.origin.raise_cap(now, bytes_per_second, config_revision);
@@ -274,10 +258,10 @@ impl Pacer {
         }
         self.metrics.capped_bytes.inc_by(sent_bytes);
         self.metrics.open_transfers.set(self.origin.count_open_transfers() as i64);
-        *lock_mutex(&self.handle.phone_contact) = self.origin.get_phone_contact();
-        let holds_lease = self.origin.holds_lease(now);
-        if self.metrics.holds_lease.set(holds_lease.into()) != i64::from(holds_lease) {
-            tracing::info!(holds_lease, "the cap lease has changed");
+        self.metrics.cap_shares.set(self.origin.count_shares(now) as i64);
+        let is_serving = self.origin.is_serving(now);
+        if self.metrics.holds_lease.set(is_serving.into()) != i64::from(is_serving) {
+            tracing::info!(is_serving, "the quorum for shares of the cap has changed");
         }
     }
 
@@ -286,7 +270,7 @@ impl Pacer {
             self.metrics.rejections.get_or_create(&[("reason", format!("{reason:?}"))]).inc();
         }
         match output {
-            OriginOutput::RequestLease { voter, request } => {
+            OriginOutput::RequestShares { voter, request } => {
                 _ = self.voters.get(&voter).map(|requests| requests.send_replace(Some(request)));
             }
             OriginOutput::Send { connection, .. } | OriginOutput::SendFill { connection, .. } => {

@@ -30,7 +30,6 @@ use crate::store_error::StoreError;
 use crate::survey::survey_store;
 use crate::surveyor::Surveyor;
 use crate::verification_mark::{read_mark, store_marks};
-use crate::voter_probes::VoterProbes;
 use crate::{fetch, http};
 
 pub const DEFAULT_RETENTION: Duration = Duration::from_hours(24);
@@ -51,6 +50,8 @@ pub struct OriginOptions {
     pub egress_log: Option<PathBuf>,
     /// A clip is deleted after it has been absent from the catalog for this long.
     pub retention: Duration,
+    /// What the origin's link carries, if that is less than the cap.
+    pub link_mbit_s: Option<f64>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -82,7 +83,8 @@ pub struct OriginServer {
 impl OriginServer {
     /// Opens the store, listens, and spawns the tasks on the current runtime.
     pub fn start(options: OriginOptions) -> Result<Self, StartError> {
-        let OriginOptions { config, secrets, origin_index, data_directory, egress_log, retention } = options;
+        let OriginOptions { config, secrets, origin_index, data_directory, egress_log, retention, link_mbit_s } =
+            options;
         let origin_count =
             u8::try_from(config.origins.len()).map_err(|_| StartError::TooManyOrigins(config.origins.len()))?;
         let addresses =
@@ -110,13 +112,17 @@ impl OriginServer {
         tasks.spawn(archive.clone().check_files());
         let pacer_config =
             OriginConfig::new(&config.venue, origin_index as u8, origin_count, config.coordinators.len() as u8);
-        let pacer_config = OriginConfig { config_revision: config.revision, ..pacer_config };
+        let pacer_config = OriginConfig {
+            config_revision: config.revision,
+            link_bytes_per_second: link_mbit_s.map(xorcast_proto::to_bytes_per_second),
+            ..pacer_config
+        };
         let source = LibrarySource::new(library.clone());
         let pacer = Pacer::new(pacer_config, source, free_connections.clone(), egress_log, metrics.clone());
         let context = Arc::new(Context {
             handshake_bytes: HANDSHAKE_OVERHEAD_BYTES + secrets.tls.certificate.len() as u64 * 3 / 4,
             signing_key: secrets.signing_key,
-            voter_probes: VoterProbes::new(config.coordinators.len()),
+            phone_contact: crate::phone_contact::PhoneContact::new(origin_index, origin_count.into()),
             disk_monitor: DiskMonitor::default(),
             collector: GarbageCollector::new(retention),
             pacer: pacer.handle.clone(),

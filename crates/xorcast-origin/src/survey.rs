@@ -11,7 +11,7 @@ use crate::library::Library;
 use crate::run_blocking;
 use crate::surveyor::{Catalog, Survey, Surveyor};
 
-/// An origin that has no catalog this long after its start competes for the cap lease without one.
+/// An origin that has no catalog this long after its start continues without one.
 const FIRST_CATALOG_TIMEOUT: Duration = Duration::from_secs(4);
 /// The catalog is also read whenever a replica announces a publication.
 const CATALOG_INTERVAL: Duration = Duration::from_secs(5);
@@ -101,16 +101,14 @@ fn inspect_files(Library { store, inventory, .. }: &Library, catalog: Arc<[Origi
 
 /// Reports to one replica forever. `api` has only that replica's address.
 ///
-/// An origin that has neither the cap lease nor the majority that could give it the lease cannot serve, and is silent.
-pub async fn report_to_replica(context: Arc<Context>, origin_index: u8, replica_index: usize, api: ApiClient) {
-    let (Context { surveyor, access, metrics, voter_probes, .. }, mut next_content) = (&*context, None);
+/// An origin without a quorum for shares of the cap cannot serve, and is silent.
+pub async fn report_to_replica(context: Arc<Context>, origin_index: u8, api: ApiClient) {
+    let (Context { surveyor, access, metrics, .. }, mut next_content) = (&*context, None);
     let mut ticks = tokio::time::interval(ORIGIN_REPORT_INTERVAL);
     ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     loop {
         ticks.tick().await;
-        let can_serve = metrics.holds_lease.get() == 1
-            || access.get_phase().is_some()
-            || voter_probes.probe_majority(replica_index, &api).await;
+        let can_serve = metrics.holds_lease.get() == 1 || access.get_phase().is_some();
         let Some(survey) = surveyor.get_survey().filter(|_| can_serve) else { continue };
         let missing_contents =
             survey.missing.iter().map(|clip| clip.content).chain(survey.suspect_contents.iter().copied()).collect();

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use xorcast_proto::timing::{HANDSHAKE_ROUND_TRIPS, ORIGIN_IDLE_TIMEOUT, ORIGIN_KEEPALIVE_INTERVAL, ORIGIN_TIMEOUT};
 use xorcast_proto::{
-    ContentId, FetchAuthorization, FetchId, FetchQuery, Grant, OriginRequest, OriginResponse, PieceIndex, ReplicaIndex,
-    Timestamp,
+    ContentId, FetchAuthorization, FetchId, FetchQuery, Grant, OriginRequest, OriginResponse, PhoneId, PieceIndex,
+    ReplicaIndex, Timestamp, list_origins,
 };
 
 use crate::{OriginIndex, Output};
@@ -126,6 +126,7 @@ impl Fetch {
 
 /// Each method that ends fetches returns them.
 pub(crate) struct Fetcher {
+    phone: PhoneId,
     pub origin_count: usize,
     pub round_trip: Duration,
     pub measured_round_trip: Option<Duration>,
@@ -141,14 +142,15 @@ pub(crate) struct Fetcher {
 }
 
 impl Fetcher {
-    pub fn new(origin_count: usize, round_trip: Duration) -> Self {
+    pub fn new(phone: PhoneId, origin_count: usize, round_trip: Duration) -> Self {
         Self {
+            phone,
             origin_count: origin_count.max(1),
             round_trip,
             measured_round_trip: None,
             last_response: None,
             fetches: Vec::new(),
-            preferred_origin: 0,
+            preferred_origin: list_origins(phone, origin_count)[0],
             last_id: 0,
             abandoned_id: None,
             backoff: Default::default(),
@@ -172,6 +174,10 @@ impl Fetcher {
     }
 
     pub fn start_fetch(&mut self, now: Timestamp, fetch: Fetch, outputs: &mut Vec<Output>) {
+        // Once its connection has been closed as idle, the phone returns to its first origin, which can have restarted.
+        if self.fetches.is_empty() && self.last_response.is_some_and(|(_, time)| now - time >= ORIGIN_IDLE_TIMEOUT) {
+            (self.preferred_origin, self.last_response) = (list_origins(self.phone, self.origin_count)[0], None);
+        }
         self.fetches.push(fetch);
         self.send_fetch(now, self.fetches.len() - 1, outputs);
     }
@@ -279,7 +285,9 @@ impl Fetcher {
     fn switch_origin(&mut self, now: Timestamp, index: usize, outputs: &mut Vec<Output>) -> Option<Fetch> {
         let failover_timeout = self.get_failover_timeout(now);
         let fetch = &mut self.fetches[index];
-        self.preferred_origin = (fetch.origin + 1) % self.origin_count;
+        let origins = list_origins(self.phone, self.origin_count);
+        let position = origins.iter().position(|&origin| origin == fetch.origin).unwrap_or_default();
+        self.preferred_origin = origins[(position + 1) % origins.len()];
         let (first_failure_at, failure_count) = fetch.failures.get_or_insert((now, 0));
         *failure_count += 1;
         if now - *first_failure_at >= if fetch.attempts.is_empty() { FAILOVER_TIMEOUT } else { failover_timeout } {

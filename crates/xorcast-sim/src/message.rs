@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use xorcast_control::{CellInput, Command, Heartbeat, Output, ProposalId, ReplicaInput};
-use xorcast_origin_core::{ConnectionId, LeaseRequest, VerifiedFill, VerifiedRequest, Voter};
+use xorcast_origin_core::{ConnectionId, ShareRequest, ShareVote, VerifiedFill, VerifiedRequest, Voter};
 use xorcast_phone_core::JobResult;
 use xorcast_proto::{CellId, ContentId, CoordinatorMessage, OriginResponse, PhoneId, ReplicaIndex, Timestamp};
 use xorcast_workload::EventKind;
@@ -69,8 +69,8 @@ pub(crate) enum OriginInput {
         /// Everything in the responses apart from the pieces.
         header_bytes: u64,
     },
-    LeaseRequest(LeaseRequest),
-    LeaseVote(Voter, LeaseRequest),
+    ShareRequest(ShareRequest),
+    ShareVote((Voter, ShareRequest), ShareVote),
 }
 
 impl Message {

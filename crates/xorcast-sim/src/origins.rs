@@ -1,4 +1,4 @@
-//! The origin processes, and the replicas' part in their cap lease.
+//! The origin processes, and the replicas' part in the votes on their shares of the cap.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -7,8 +7,8 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use xorcast_control::{ORIGIN_REPORT_INTERVAL, OriginReport, ReplicaInput};
 use xorcast_origin_core::{
-    CONNECTION_WINDOW_BYTES, ConnectionId, LeaseRequest, LeaseVoter, MemorySource, Origin, OriginConfig, OriginOutput,
-    Voter,
+    CONNECTION_WINDOW_BYTES, ConnectionId, MemorySource, Origin, OriginConfig, OriginOutput, ShareRequest, ShareVote,
+    ShareVoter, Voter,
 };
 use xorcast_proto::timing::{ORIGIN_KEEPALIVE_INTERVAL, ORIGIN_TIMEOUT};
 use xorcast_proto::{ContentId, FetchId, OriginResponse, ReplicaIndex, Timestamp, to_bytes_per_second};
@@ -50,12 +50,10 @@ pub(crate) struct Origins<'a> {
     /// Keyed by the clip version, and by whether relays fetched the bytes for placement.
     pub bytes_by_content: FxHashMap<(ContentId, bool), u64>,
     pub fill_bytes: u64,
-    /// The origins that have held the cap lease, in turn.
-    pub lease_holders: Vec<usize>,
     /// `None` after a crash.
     processes: Vec<Option<Origin<MemorySource>>>,
     /// Indexed by replica; `None` while the replica is not ready.
-    voters: Vec<Option<LeaseVoter>>,
+    voters: Vec<Option<ShareVoter>>,
     fetch_contents: FxHashMap<(ConnectionId, FetchId), (ContentId, bool)>,
     next_report_at: Timestamp,
     open_fills: BTreeMap<(u8, ConnectionId), OpenFill>,
@@ -76,7 +74,6 @@ impl<'a> Origins<'a> {
             bytes_by_second: BTreeMap::new(),
             bytes_by_content: FxHashMap::default(),
             fill_bytes: 0,
-            lease_holders: Vec::new(),
             processes: (0..scenario.origin_count).map(|_| None).collect(),
             voters: (0..scenario.coordinator_count).map(|_| None).collect(),
             fetch_contents: FxHashMap::default(),
@@ -115,14 +112,11 @@ impl<'a> Origins<'a> {
 
     pub fn run_window(&mut self, window: &Range<Timestamp>, statuses: &[ReplicaStatus]) {
         for (voter, status) in self.voters.iter_mut().zip(statuses) {
-            *voter = status.is_ready.then(|| voter.take().unwrap_or_else(|| LeaseVoter::new(window.start)));
+            *voter = status.is_ready.then(|| voter.take().unwrap_or_else(|| ShareVoter::new(window.start)));
         }
         if window.start >= self.next_report_at {
             self.send_reports(window.start, statuses);
         }
-        let holder =
-            self.processes.iter().position(|process| process.iter().any(|process| process.holds_lease(window.start)));
-        self.lease_holders.extend(holder.filter(|holder| self.lease_holders.last() != Some(holder)));
         let (mut earliest, mut outputs) = (window.start, Vec::new());
         loop {
             let timeouts = self.processes.iter().flatten().map(Origin::next_timeout);
@@ -158,11 +152,11 @@ impl<'a> Origins<'a> {
         }
     }
 
-    /// A simulated origin holds every clip. It reports while it has the lease, or a majority that could give it.
+    /// A simulated origin holds every clip. It reports while it has a quorum, or a majority that could give it one.
     fn send_reports(&mut self, now: Timestamp, statuses: &[ReplicaStatus]) {
         self.next_report_at = now + ORIGIN_REPORT_INTERVAL;
         let replicas = Vec::from_iter(statuses.iter().zip(0..).filter(|(status, _)| status.is_reachable()));
-        let can_serve = |process: &Origin<_>| process.holds_lease(now) || 2 * replicas.len() > statuses.len();
+        let can_serve = |process: &Origin<_>| process.is_serving(now) || 2 * replicas.len() > statuses.len();
         for (_, origin_index) in
             self.processes.iter().zip(0..).filter(|(process, _)| process.as_ref().is_some_and(can_serve))
         {
@@ -193,13 +187,13 @@ impl<'a> Origins<'a> {
                 self.fetch_contents.extend(fetch.map(|(id, content, is_fill)| ((connection, id), (content, is_fill))));
                 process.handle_request(now, connection, request, outputs);
             }
-            (OriginInput::LeaseRequest(request), Some(process)) => {
-                if process.handle_lease_request(now, request, outputs) {
-                    self.send_vote(now, Voter::Origin(origin), request);
+            (OriginInput::ShareRequest(request), Some(process)) => {
+                if let Some(vote) = process.handle_share_request(now, request) {
+                    self.send_vote(now, Voter::Origin(origin), request, vote);
                 }
             }
-            (OriginInput::LeaseVote(voter, request), Some(process)) => {
-                process.handle_lease_vote(now, voter, request, outputs)
+            (OriginInput::ShareVote(request, vote), Some(process)) => {
+                process.handle_share_vote(now, request, vote, outputs)
             }
         }
     }
@@ -242,23 +236,23 @@ impl<'a> Origins<'a> {
                         self.finish_fill(now, Duration::ZERO, (origin, connection));
                     }
                 }
-                OriginOutput::RequestLease { voter: Voter::Origin(voter), request } => {
+                OriginOutput::RequestShares { voter: Voter::Origin(voter), request } => {
                     self.mailbox
-                        .push(now + SERVER_DELAY, Message::Origin(voter, Box::new(OriginInput::LeaseRequest(request))));
+                        .push(now + SERVER_DELAY, Message::Origin(voter, Box::new(OriginInput::ShareRequest(request))));
                 }
-                OriginOutput::RequestLease { voter: voter @ Voter::Replica(replica), request } => {
+                OriginOutput::RequestShares { voter: voter @ Voter::Replica(replica), request } => {
                     let index = usize::from(replica.0);
                     let reachable = self.voters[index].as_mut().filter(|_| statuses[index].is_reachable());
-                    if reachable.is_some_and(|voter| voter.handle_request(now + SERVER_DELAY, request)) {
-                        self.send_vote(now + SERVER_DELAY, voter, request);
+                    if let Some(vote) = reachable.and_then(|voter| voter.handle_request(now + SERVER_DELAY, request)) {
+                        self.send_vote(now + SERVER_DELAY, voter, request, vote);
                     }
                 }
             }
         }
     }
 
-    fn send_vote(&mut self, now: Timestamp, voter: Voter, request: LeaseRequest) {
-        let vote = Box::new(OriginInput::LeaseVote(voter, request));
+    fn send_vote(&mut self, now: Timestamp, voter: Voter, request: ShareRequest, vote: ShareVote) {
+        let vote = Box::new(OriginInput::ShareVote((voter, request), vote));
         self.mailbox.push(now + SERVER_DELAY, Message::Origin(request.origin_index, vote));
     }
 

@@ -64,7 +64,6 @@ pub(crate) struct Statistics {
     pub bus_utilization: f64,
     pub simulated_time_s: f64,
     pub election_count: u64,
-    pub lease_handover_count: usize,
     pub origin_fill_bytes: u64,
     /// Frames that left a phone before time 0, while its cell had no accepted request.
     pub placement_sent_bytes: ByteSummary,

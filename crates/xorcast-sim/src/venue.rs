@@ -350,7 +350,6 @@ impl<'a> Venue<'a> {
             counters,
             simulated_time_s: to_seconds(self.now) - self.context.workload.get_start_time_s() + CONNECTION_TIME_S,
             election_count: self.coordinator.election_count,
-            lease_handover_count: self.origins.lease_holders.len().saturating_sub(1),
             origin_fill_bytes: self.origins.fill_bytes,
             origin_bytes_by_clip,
             placement_origin_bytes_by_clip,

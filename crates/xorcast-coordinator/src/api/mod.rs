@@ -98,7 +98,7 @@ fn build_router(context: Arc<Context>) -> Router {
         ("/v1/origin-reports", post(origins::record_origin_report), ServeOrigin, CaughtUp),
         (xorcast_api::LOG_PATH, post(archive::answer_pull), ServeOrigin, Any),
         (xorcast_api::ORIGIN_REVOCATIONS_PATH, post(archive::add_revocations), ServeOrigin, Linearizable),
-        ("/v1/origin-lease", post(status::vote_on_origin_lease), ServeOrigin, Any),
+        (xorcast_api::ORIGIN_SHARES_PATH, post(status::vote_on_origin_shares), ServeOrigin, Any),
     ];
     let mut router = Router::new().route("/healthz", get("ok\n")).route("/readyz", get(status::check_readiness));
     router = router.route(xorcast_net::NODE_REPORT_PATH, get(configuration::get_node_report));

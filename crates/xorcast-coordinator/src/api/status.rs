@@ -9,7 +9,7 @@ use futures_util::FutureExt;
 use xorcast_api::{OriginPolicy, Phase, PhonePlacement, PlacementProgress, ReplicaStatus, Status};
 use xorcast_control::CommandError;
 use xorcast_net::{get_timestamp, has_same_protocol};
-use xorcast_origin_core::LeaseRequest;
+use xorcast_origin_core::{ShareRequest, ShareVote};
 use xorcast_proto::PhoneId;
 
 use super::access::require_ready;
@@ -132,10 +132,14 @@ pub async fn get_origin_policy(State(context): ContextState) -> Json<OriginPolic
     Json(OriginPolicy { applied_log_index, phase, revoked_token_ids, unconfirmed_restore_time })
 }
 
-pub async fn vote_on_origin_lease(
+pub async fn vote_on_origin_shares(
     State(context): ContextState,
     headers: HeaderMap,
-    Json(request): Json<LeaseRequest>,
-) -> Json<bool> {
-    Json(has_same_protocol(&headers) && context.lease_voter.lock().handle_request(get_timestamp(), request))
+    Json(request): Json<ShareRequest>,
+) -> Json<Option<ShareVote>> {
+    Json(
+        has_same_protocol(&headers)
+            .then(|| context.share_voter.lock().handle_request(get_timestamp(), request))
+            .flatten(),
+    )
 }

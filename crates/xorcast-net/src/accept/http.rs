@@ -51,7 +51,7 @@ impl axum::serve::Listener for HttpListener {
 /// Runs `request`, and sets the class of its connection. `claims` are those of its token, if that is valid.
 ///
 /// A phone only downloads pieces for its cache, on which no deadline depends. An origin keeps its connection between
-/// requests, because its lease depends on their latency.
+/// requests, because its shares of the cap depend on their latency.
 pub async fn classify_request(claims: Option<Claims>, request: Request, next: Next) -> Response {
     let (Some(claims), Some(Some(connection))) = (claims, request.extensions().get::<Option<ConnectionHandle>>())
     else {

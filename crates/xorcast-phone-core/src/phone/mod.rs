@@ -63,7 +63,7 @@ pub struct Phone {
 impl Phone {
     pub fn new(config: PhoneConfig, storage: Arc<dyn Storage>) -> Self {
         Self {
-            fetcher: Fetcher::new(config.origin_count, config.control_rtt),
+            fetcher: Fetcher::new(config.phone, config.origin_count, config.control_rtt),
             decode_rate: DecodeRate::new(config.decode_mb_s),
             link_meter: LinkMeter::default(),
             config,

@@ -90,7 +90,7 @@ impl PlacementDriver {
             cache: Arc::new(Cache::new(context.library.clone())),
             open_fill: None,
             verified_grant: None,
-            fill_origin: 0,
+            fill_origin: xorcast_proto::list_origins(phone.id, context.workload.scenario.origin_count.into())[0] as u8,
             is_scrubbing: false,
             recorded_counts: vec![0; context.library.versions.len()],
             recorded_sequence: 0,
@@ -277,9 +277,6 @@ impl PhoneNode {
     ) {
         let fill =
             batch.fill_grant.as_ref().and_then(|grant| self.placement.verify_grant(runtime.context, self.id, grant));
-        let fill = fill.zip(batch.ranges.first()).map(|(fill, range)| {
-            fill.with_first_piece(&range.entry.encoding_hash, range.list_range.start as PieceIndex)
-        });
         let batch_count = batch.count_pieces();
         let batch_bytes = u64::from(batch_count) * runtime.context.parameters.geometry.piece_bytes();
         let signature_bytes = batch_bytes.div_ceil(VERIFIED_CHUNK_BYTES) * FILL_HEADER_BYTES;

@@ -45,7 +45,7 @@ pub enum FaultKind {
     FollowerPartitionOutbound,
     /// Every replica crashes in turn, 9 s apart, for 3 s.
     RollingRestart,
-    /// Of two origins, the one that holds the cap lease crashes.
+    /// Of two origins, the first crashes.
     OriginCrash,
     /// A tenth of the sharers crash, spread over 10 s.
     SenderCrash,

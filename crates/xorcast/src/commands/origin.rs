@@ -29,10 +29,18 @@ pub struct Arguments {
     #[arg(long, default_value_t = DEFAULT_RETENTION.as_secs() / 3600)]
     #[arg(value_parser = clap::value_parser!(u64).range(2..=1_000_000))]
     retention_hours: u64,
+    /// What this origin's link carries, if that is less than the cap. The other origins get the rest.
+    #[arg(long, value_parser = parse_link_rate)]
+    link_mbit_s: Option<f64>,
+}
+
+fn parse_link_rate(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|rate: &f64| rate.is_finite() && *rate > 0.0).ok_or("expected a positive number")
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { config: config_path, index, data_directory, secrets, egress_log, retention_hours } = arguments;
+    let Arguments { config: config_path, index, data_directory, secrets, egress_log, retention_hours, link_mbit_s } =
+        arguments;
     let data_directory = data_directory.unwrap_or_else(|| config_path.with_file_name(format!("origin-{index}")));
     let server = Server { role: ServerRole::Origin, index, data_directory: &data_directory.clone(), claims: None };
     let config = server.load_config(&config_path)?;
@@ -51,7 +59,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
                 origin_index: index,
                 data_directory: data_directory.clone(),
                 egress_log: egress_log.clone(),
-                retention: Duration::from_hours(retention_hours),
+                retention: Duration::from_hours(retention_hours), link_mbit_s,
             })?;
             let addresses = &config.origins[index];
             tracing::info!(index, http = %addresses.http_address, fetch = %addresses.fetch_address, "the origin is listening");

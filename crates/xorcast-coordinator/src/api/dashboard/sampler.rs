@@ -79,6 +79,6 @@ async fn sample_origin(client: &Client, address: &Address, token: &Token) -> Opt
     let get_metric = |name| metrics.lines().find_map(|line| line.strip_prefix(name)?.trim().parse::<u64>().ok());
     Some(OriginStatistics {
         capped_bytes: get_metric("xorcast_origin_capped_bytes_total")?,
-        holds_lease: get_metric("xorcast_origin_holds_lease")? > 0,
+        is_serving: get_metric("xorcast_origin_holds_lease")? > 0,
     })
 }

@@ -128,7 +128,10 @@ pub fn describe_replicas(observations: &Observations) -> Vec<Row> {
 
 pub fn describe_origins(observations: &Observations) -> Vec<Row> {
     describe_nodes("Origin", &observations.origins, |origin| {
-        (if origin.holds_lease { "serves under the cap" } else { "standby" }.to_owned(), Health::Good)
+        (
+            if origin.is_serving { "serves under the cap" } else { "waits for shares of the cap" }.to_owned(),
+            Health::Good,
+        )
     })
 }
 
