@@ -23,6 +23,13 @@ fn create_cell(origin_mbit_s: f64, source_piece_count: u32) -> MockCell {
     cell
 }
 
+/// As a phone does with the first bytes of a response.
+fn report_link_rate(cell: &mut MockCell, phone: PhoneId, piece_rate: f64) {
+    let bytes_per_second = (piece_rate * cell.parameters.geometry.piece_bytes() as f64) as u64;
+    cell.phones[phone.0 as usize].status.downlink_bytes_per_second = Some(bytes_per_second);
+    cell.send_status(phone.0 as usize);
+}
+
 fn measure_download_time(cell: MockCell, outage: Duration, step_piece_count: usize) -> Duration {
     run_download(cell, outage, step_piece_count).0
 }
@@ -49,6 +56,7 @@ fn run_download(mut cell: MockCell, outage: Duration, step_piece_count: usize) -
             *deficit = deficit.saturating_sub(u32::from(!pieces.contains(piece)));
             pieces.insert(piece);
             *received_count += 1;
+            report_link_rate(&mut cell, PHONE, step_piece_count as f64 / STEP.as_secs_f64());
             ended.extend(fetches.pop_front_if(|(_, _, granted, received_count)| *received_count == granted.len()));
         }
         for (_, grant, _, received_count) in ended {
@@ -88,14 +96,13 @@ fn request_completes_at_the_rate_of_a_slow_link() {
 
 /// journal/bugs/slow-downlink-gets-duplicates.md
 #[test]
-#[should_panic(expected = "known bug: rescue grants repeat preemptible grants")]
 fn slow_link_is_granted_about_one_copy_of_a_segmented_clip() {
     // One copy takes 15 s of the deadline's 20 s.
     let source_piece_count = 300;
     let (time, granted_count) = run_download(create_cell(100.0, source_piece_count), Duration::ZERO, 1);
     assert!(
         granted_count as f64 <= 1.1 * f64::from(source_piece_count),
-        "known bug: rescue grants repeat preemptible grants on a slow link: {granted_count} pieces in {time:?}"
+        "rescue grants repeat preemptible grants on a slow link: {granted_count} pieces in {time:?}"
     );
 }
 
@@ -133,16 +140,37 @@ fn admission_counts_only_the_whole_pieces_that_the_cap_carries_in_a_second() {
     }
 }
 
+#[test]
+fn phone_without_a_radio_is_admitted_only_if_its_measured_link_suffices() {
+    // About 15 s of the deadline are for transmission, and the planner counts on 80% of a rate.
+    for (piece_rate, is_expected) in [(30.0, true), (20.0, false)] {
+        let mut cell = create_cell(100.0, 300);
+        report_link_rate(&mut cell, PHONE, piece_rate);
+        assert_eq!(cell.request_clip(PHONE, ContentId(0)), is_expected, "{piece_rate} pieces/s");
+    }
+}
+
+#[test]
+fn overdue_requests_on_slow_links_leave_the_origin_to_new_ones() {
+    assert!(is_admitted_behind_overdue_requests(Some(2.0)));
+}
+
 /// journal/bugs/overdue-request-blocks-admission.md
 #[test]
 #[should_panic(expected = "known bug: overdue requests block admission")]
 fn overdue_requests_without_a_link_leave_the_origin_to_new_ones() {
+    assert!(is_admitted_behind_overdue_requests(None), "known bug: overdue requests block admission");
+}
+
+/// The two overdue requests' phones have measured `piece_rate` after their acceptance.
+fn is_admitted_behind_overdue_requests(piece_rate: Option<f64>) -> bool {
     let piece_mbit = create_reference_parameters().geometry.piece_bytes() as f64 / to_bytes_per_second(1.0);
     let mut cell = create_cell(50.0 * piece_mbit, 100);
     cell.planner.set_peering(false);
     (0..3).for_each(|phone| assert!(cell.request_clip(PhoneId(phone), ContentId(0))));
     // The origin has capacity for the third request.
     cell.planner.close_request(cell.open.pop().unwrap().spec.id);
+    piece_rate.inspect(|&rate| (0..2).for_each(|phone| report_link_rate(&mut cell, PhoneId(phone), rate)));
     let end = cell.now + 2 * cell.parameters.get_deadline();
     while cell.now < end {
         cell.now += STEP;
@@ -154,5 +182,5 @@ fn overdue_requests_without_a_link_leave_the_origin_to_new_ones() {
         }
         cell.planner.handle_timeout(cell.now, &mut Vec::new());
     }
-    assert!(cell.request_clip(PhoneId(2), ContentId(0)), "known bug: overdue requests block admission");
+    cell.request_clip(PhoneId(2), ContentId(0))
 }

@@ -12,6 +12,8 @@ use xorcast_proto::*;
 
 const STEP: Duration = Duration::from_millis(5);
 const FETCH_TIMEOUT: Duration = Duration::from_millis(1500);
+/// What a phone measures with its first piece. The mock's links have no limit.
+const LINK_BYTES_PER_SECOND: u64 = 1 << 30;
 const START: Timestamp = Timestamp(1_000_000_000);
 
 pub struct Placement {
@@ -528,6 +530,10 @@ impl MockCell {
 
     fn deliver_fetched_piece(&mut self, grant: &Grant, piece: PieceIndex, following_count: usize) {
         self.get_held(grant.phone, grant.content).insert(piece);
+        let status = &mut self.phones[grant.phone.0 as usize].status;
+        if status.downlink_bytes_per_second.replace(LINK_BYTES_PER_SECOND).is_none() {
+            self.planner.update_phone(self.now, &self.placement, grant.phone, status);
+        }
         for download in &mut self.open {
             if (download.spec.id.phone, download.spec.content) == (grant.phone, grant.content) {
                 download.origin_count += u32::from(download.insert_piece(self.now, piece));
