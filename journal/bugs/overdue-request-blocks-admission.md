@@ -11,3 +11,6 @@ another cell refused 20 of 20 requests as `Overloaded`, with 5 to 19% of the cap
 A draft served overdue rescues last, and booked them over a whole deadline. It also demoted hash fetches, and was never compiled or measured.
 
 **Test.** `overdue_requests_without_a_link_leave_the_origin_to_new_ones` (xorcast-planner) is expected to fail.
+
+**Partial fix.** A request books at most what its [measured link](../links.md) carries (`overdue_requests_on_slow_links_leave_the_origin_to_new_ones`).
+A link that delivers no byte yields no measurement, so the bug remains for phones that are cut off from the origins.

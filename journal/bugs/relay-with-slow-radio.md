@@ -13,3 +13,4 @@ The different relays changed the later admissions, and 62 of 158 requests were s
 The change was dropped. A fix needs a signal that separates the two cases, and must also stop counting on the pieces that such a relay holds.
 
 **Test.** `relays_with_slow_transmitters_make_no_request_late` (xorcast-planner) is expected to fail.
+Since relays are chosen by their links, 12 faulty phones among 1,000 are rarely chosen, so the test has 200. The cause is unchanged.

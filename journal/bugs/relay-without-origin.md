@@ -1,6 +1,6 @@
 # Relays that reach no origin make requests late
 
-State: open
+State: fixed
 
 An independent model tester (core) cut 12 idle sharers of a cell of 50 off from the origins, on real processes, while 36 healthy phones requested three new clips. Up to 22 requests were late, by up to 6.3 s.
 
@@ -16,5 +16,6 @@ With links of 20 kbit/s instead of a partition, none was late either, but the lo
 
 **Tests** in xorcast-planner: `relays_without_an_origin_make_no_request_late` had late requests in 12 of 16 cells without the fix. `relays_get_grants_again_after_an_outage_of_the_origin` covers the opposite error.
 
-**Still open.** Each failing relay costs at least one grant, and the planner tries the candidates in the order of their slots. In mock cells of 1,000 phones, no request is late if the first 50 fail. If the first 200 do, 11 to 34 of 36 are late, as without the fix.
-Preferring relays whose grants have succeeded was not tried. `many_relays_without_an_origin_make_no_request_late` is expected to fail.
+**Many relays.** Each failing relay cost at least one grant, and the planner tried the candidates in the order of their slots. In mock cells of 1,000 phones, no request was late if the first 50 failed. If the first 200 did, 11 to 34 of 36 were late.
+Now a relay gets only 8 pieces until it has [measured its link](../links.md), the search for new relays starts at varying slots, and measured ones take the work once there are 16.
+`many_relays_without_an_origin_make_no_request_late` failed without that. The backoff remains, for a relay whose link fails after its measurement.

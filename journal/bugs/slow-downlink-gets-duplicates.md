@@ -1,6 +1,6 @@
 # A slow phone receives up to two copies of its clip, and is late
 
-State: open
+State: fixed
 
 **Finder.** An independent model tester (core). It is the remainder of [the repeated grants](slow-link-repeated-grants.md).
 
@@ -24,5 +24,8 @@ Four other seeds of it served 42.1% instead of 41.0% on average, so that may be 
 
 The final fetch also counts no preemptible fetch, so it repeats those that are open in a request's last second.
 
-**Tests.** `slow_link_is_granted_about_one_copy_of_a_segmented_clip` (planner, 429 pieces for 300), `started_fetch_continues_after_a_standby_rejects_its_expired_grant`
-and `timeout_at_a_standby_is_forgotten_while_the_first_origin_responds` (phone-core) are expected to fail.
+**Fix.** The phone [measures its link](../links.md), and its open grants fill at most a window of about a second at that rate, so a rescue repeats little.
+Bytes below TLS count as keepalives, so a long chunk causes no timeout. A fetch that an origin is sending survives a standby's `Expired`, and an origin's response clears the timeouts at the others.
+
+**Tests.** `slow_link_is_granted_about_one_copy_of_a_segmented_clip` (planner, 429 pieces for 300 before), `started_fetch_continues_after_a_standby_rejects_its_expired_grant`
+and `timeout_at_a_standby_is_forgotten_while_the_first_origin_responds` (phone-core) failed without the fix.

@@ -41,3 +41,4 @@ Of 576 mock cells (36 settings, 16 seeds), 194 had a late request before, and no
 **Still open.** An unheard relay that is one of several keeps its grants, because phones report the frames that they hear as one count, not by sender. With two relays, that costs up to 5 origin copies on average,
 and made requests late in 2 of 96 mock cells, both at the lowest origin cap. With three or more, none was late. No fix was tried, and it was not run on real processes.
 `unheard_one_of_two_relays_makes_no_request_late` shows it, and is marked as expected to fail.
+Since relays are chosen by their links, its first 16 seeds pass, so it has 256. The cause is unchanged.

@@ -23,6 +23,10 @@ pub struct Demand {
     pub in_flight_count: f64,
     /// The part of `piece_count` that the bus can carry.
     pub bus_piece_count: f64,
+    /// The part of `piece_count` that the phone's own link is not known to carry in time.
+    pub link_deficit: f64,
+    /// Otherwise `link_deficit` is no limit for a receiver that loses the bus.
+    pub is_link_measured: bool,
     /// Limit on the pieces of `bus_piece_count` that the transmissions for earlier demands of the flow can deliver.
     /// It binds when the phones lack different pieces.
     pub overlap_count: f64,
@@ -45,7 +49,7 @@ pub struct Demand {
     pub is_reachable: bool,
     /// Whether the tolerated sharer loss could leave no phone to relay that copy.
     pub can_lose_all_relays: bool,
-    /// Whether one phone fetches the shortfall and broadcasts it. A sole requester fetches it without airtime.
+    /// Whether one phone fetches the whole shortfall and broadcasts it. A sole requester fetches what its link can carry.
     pub is_shortfall_relayed: bool,
     /// Whether the bus must carry the pieces evenly, even before earlier deadlines. Their few holders could leave, and
     /// the origin could not send them again at the end.
@@ -87,6 +91,11 @@ impl Demand {
     /// Returns the time in which the origin can send the pieces.
     pub fn get_origin_time_s(&self) -> f64 {
         get_origin_time_s(self.time_left_s + self.radio_reserve_s)
+    }
+
+    /// Returns the part of `shortfall` that reaches the receiver through another phone and the bus.
+    pub fn count_relayed_pieces(&self) -> f64 {
+        (self.shortfall + self.bus_piece_count - self.piece_count).clamp(0.0, self.shortfall)
     }
 
     /// Returns the plain transmissions that deliver the pieces that no XOR carries, after loss.

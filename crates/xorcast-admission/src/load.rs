@@ -32,6 +32,8 @@ pub struct Assessment {
     /// The origin's pieces in each scenario.
     pub(crate) origin_counts: [f64; Scenario::ALL.len()],
     pub(crate) moving_count: f64,
+    /// In each scenario, the pieces that neither the bus nor their receivers' links carry in time.
+    pub(crate) undeliverable_counts: [f64; Scenario::ALL.len()],
 }
 
 impl Assessment {
@@ -57,7 +59,7 @@ impl Assessment {
         };
         // The counts only show whether a request adds work, which it can do in either assessment.
         let origin_counts = std::array::from_fn(|index| self.origin_counts[index] + resumed.origin_counts[index]);
-        Self { load, origin_counts, moving_count: self.moving_count + resumed.moving_count }
+        Self { load, origin_counts, moving_count: self.moving_count + resumed.moving_count, ..*self }
     }
 }
 
@@ -144,6 +146,9 @@ impl Envelope {
         Assessment {
             load,
             moving_count: moves.iter().map(|work| work.moving_count).sum(),
+            undeliverable_counts: schedules
+                .each_ref()
+                .map(|schedule| schedule.iter().map(|work| work.undeliverable_count).sum()),
             origin_counts: schedules.each_ref().map(|schedule| schedule.iter().map(|work| work.origin_count).sum()),
         }
     }
@@ -151,6 +156,5 @@ impl Envelope {
 
 /// Returns the pieces that `demand` gets from the origin through a relay, and would fetch itself in another cell.
 fn count_relayed_pieces(demand: &Demand) -> f64 {
-    demand.shortfall.min(demand.shortfall + demand.bus_piece_count - demand.piece_count).max(0.0)
-        / (1.0 + demand.foreign_request_count)
+    demand.count_relayed_pieces() / (1.0 + demand.foreign_request_count)
 }

@@ -151,8 +151,9 @@ impl Cell {
         // The phone and the radio can both stall. The origin makes up for a radio only if it is booked for an outage.
         let stall_count = 1 + u32::from(request.has_peering && !self.envelope.has_outage_reserve());
         request.stall_reserve = stall_count * stall_time;
+        let round_trip = self.get_link(request.phone).round_trip;
         request.delivery_deadline =
-            get_delivery_deadline(request.deadline, decode_time + request.stall_reserve, self.parameters.control_rtt());
+            get_delivery_deadline(request.deadline, decode_time + request.stall_reserve, round_trip);
     }
 
     fn enqueue_request(&mut self, slot: RequestSlot) {

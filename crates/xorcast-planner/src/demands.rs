@@ -1,6 +1,7 @@
 //! Measures what each segment of each request still needs, as input to the admission model.
 
 use rustc_hash::FxHashMap;
+use xorcast_admission::time_budget::get_origin_time_s;
 use xorcast_admission::{Demand, compute_piece_yield};
 use xorcast_proto::{MAX_SEGMENTS, Timestamp};
 
@@ -8,7 +9,9 @@ use crate::bits;
 use crate::bus_clock::BusClock;
 use crate::cell::Cell;
 use crate::flow::Flow;
+use crate::relays::has_relay;
 use crate::request::{MIN_MEASURED_RATIO, RequestSlot};
+use crate::schedule::GRANT_TIME_S;
 use crate::weights::{estimate_price, estimate_receiver_count};
 
 /// The bus is not counted on for a receiver whose delivery ratio is below this share of the cell's.
@@ -46,13 +49,25 @@ impl Cell {
         self.queue
             .iter()
             .for_each(|&slot| requester_counts[self.requests[slot].clip] += usize::from(is_included(slot)));
+        // The pieces that each phone's link carries for its earlier requests.
+        let mut link_loads: FxHashMap<_, f64> = FxHashMap::default();
         for &slot in &self.queue {
             let (request, clip) = (&self.requests[slot], &self.clips[self.requests[slot].clip]);
             let airtime_price = estimate_price(self, clip, self.requests.len() as f64);
+            let (link, time_left_s) = (self.get_link(request.phone), request.delivery_deadline.seconds_since(start));
+            let (piece_rate, remaining_count) = (self.estimate_piece_rate(request.phone), request.sum_remaining());
+            let link_load = link_loads.entry(request.phone).or_default();
+            let free_count = piece_rate * get_origin_time_s(time_left_s) - *link_load;
+            let link_share = (free_count / remaining_count.max(1.0)).clamp(0.0, 1.0);
+            *link_load += f64::from(is_included(slot)) * link_share * remaining_count;
+            // A phone that never has a bus could not measure its link without an acceptance.
+            let is_link_limit_known =
+                link.piece_rate.is_some() || (!is_bus_usable && self.is_on_bus(request) && !request.is_active());
+            // The part of the earlier segments' shortfall that the phone fetches itself.
+            let mut fetched_count = 0.0;
             for (segment, state) in request.segments.iter().enumerate().filter(|(_, state)| state.reported_deficit > 0)
             {
                 let piece_count = request.estimate_remaining(segment);
-                let time_left_s = request.delivery_deadline.seconds_since(start);
                 // An overdue segment keeps its own airtime, so that a large one does not delay the small ones.
                 let airtime_s = piece_count / clock.get_transmission_rate();
                 let get_due_in_s = |time| (request.playback_start + time).seconds_since(start).max(airtime_s.min(1.0));
@@ -70,6 +85,8 @@ impl Cell {
                     piece_count,
                     in_flight_count: f64::from(state.reported_deficit) - piece_count,
                     bus_piece_count: 0.0,
+                    link_deficit: (1.0 - link_share) * piece_count,
+                    is_link_measured: is_link_limit_known,
                     overlap_count: f64::INFINITY,
                     paired_count: 0.0,
                     delivery_ratio: request.delivery_ratio,
@@ -108,7 +125,11 @@ impl Cell {
                 let supply = count_supply(kept_pieces.as_ref().unwrap_or(&clip.available));
                 let is_supply_short = f64::from(supply) * direct.delivery_ratio < piece_count * SUPPLY_MARGIN;
                 let direct = Demand { is_supply_short, ..direct };
-                demands.push(self.apply_supply(direct, requester_counts[request.clip], supply.into()));
+                let fetch_time_s = (direct.due_in_s - link.round_trip.as_secs_f64()).max(GRANT_TIME_S / 2.0);
+                let timely_count = (piece_rate * fetch_time_s - fetched_count).max(0.0);
+                let demand = self.apply_supply(direct, requester_counts[request.clip], supply.into(), timely_count);
+                fetched_count += demand.piece_count - demand.bus_piece_count;
+                demands.push(demand);
             }
         }
         self.limit_sharing(&mut demands);
@@ -116,7 +137,8 @@ impl Cell {
     }
 
     /// Returns what remains of the `direct` demand on the origin when the sharers hold `supply` pieces that it lacks.
-    fn apply_supply(&self, direct: Demand, requester_count: usize, supply: f64) -> Demand {
+    /// The phone's link can carry `timely_count` pieces before its player needs them.
+    fn apply_supply(&self, mut direct: Demand, requester_count: usize, supply: f64, timely_count: f64) -> Demand {
         let request = &self.requests[direct.request];
         let clip = &self.clips[request.clip];
         let can_replace_losses = clip.can_replace_losses(requester_count);
@@ -124,9 +146,18 @@ impl Cell {
         let distinct_count = request.segments[direct.segment].count_distinct_remaining();
         let shortfall = (distinct_count - supply * piece_yield).max(0.0);
         let max_copy_count = clip.bus_piece_count as f64 / f64::from(clip.source_piece_count);
+        let mut own_count = shortfall.min(timely_count).min(direct.piece_count - direct.link_deficit);
+        if requester_count == 1 && own_count < shortfall && !has_relay(self, request.clip) {
+            own_count = shortfall;
+            direct.link_deficit = (direct.link_deficit - f64::from(!direct.is_link_measured) * shortfall).max(0.0);
+        }
         let (bus_piece_count, fetches_per_piece) = match requester_count {
-            // A sole requester fetches its shortfall for itself. Otherwise one phone fetches it and broadcasts it.
-            1 => ((direct.piece_count - shortfall).max(0.0), 1.0),
+            // A sole requester fetches what its link can carry. Otherwise one phone fetches it and broadcasts it.
+            1 if own_count >= shortfall => ((direct.piece_count - shortfall).max(0.0), 1.0),
+            1 => (
+                (direct.piece_count - own_count).max(0.0),
+                (own_count + (shortfall - own_count) / piece_yield) / shortfall,
+            ),
             _ if can_replace_losses => {
                 (direct.piece_count, request.delivery_ratio.recip().min(max_copy_count).max(piece_yield.recip()))
             }

@@ -11,7 +11,7 @@ use xorcast_proto::{Grant, GrantSerial, Priority, RELAY_BUFFER_PIECES, Timestamp
 use crate::cell::Cell;
 use crate::open_grants::{OpenGrant, OpenGrants};
 use crate::phones::PhoneSlot;
-use crate::relays::{RelayQuery, has_relay};
+use crate::relays::{LinkGrade, RelayQuery, has_relay, lacks_fast_relays};
 use crate::request::{Request, RequestSlot};
 use crate::schedule::{
     CellSchedule, Class, GRANT_TIME_S, MIN_GRANT_PIECES, OUTCOME_TIME_S, OriginWork, PREEMPTIBLE_LIFETIME,
@@ -28,6 +28,15 @@ enum Fetcher {
     Requester(RequestSlot),
     /// Fetches into its relay buffer.
     Relay(PhoneSlot),
+}
+
+impl Fetcher {
+    fn get_phone(self, cell: &Cell) -> PhoneSlot {
+        match self {
+            Self::Requester(slot) => cell.requests[slot].phone,
+            Self::Relay(phone) => phone,
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -56,7 +65,7 @@ impl GrantIssuer {
         schedule: &CellSchedule,
         outputs: &mut Vec<PlannerOutput>,
     ) {
-        self.open.remove_stale_relays(now);
+        self.open.remove_stale_relays(now, cell);
         let mut rates = [0.0_f64; 3];
         for work in &schedule.origin_work {
             rates[work.class as usize] = rates[work.class as usize].max(work.get_needed_rate() / HEADROOM);
@@ -86,7 +95,7 @@ impl GrantIssuer {
                 ),
                 class => {
                     let rate = rates[class as usize].max(share_rate);
-                    (rate * GRANT_TIME_S, self.open.count_due_pieces(now, class, due_at))
+                    (rate * GRANT_TIME_S, self.open.count_due_pieces(now, cell, class, due_at))
                 }
             };
             let window = window.max(2.0 * MIN_GRANT_PIECES);
@@ -109,7 +118,7 @@ impl GrantIssuer {
         }
     }
 
-    /// Returns how many of the `count` pieces must wait for space in a relay buffer.
+    /// Returns how many of the `count` pieces must wait for space in a relay buffer or in a link's window.
     fn issue_work(
         &mut self,
         now: Timestamp,
@@ -132,14 +141,33 @@ impl GrantIssuer {
             if let Fetcher::Relay(relay) = fetcher {
                 grant_count = grant_count.min(self.open.relays.count_free_pieces(relay));
             }
+            grant_count = self.limit_to_link(cell, work, fetcher, grant_count);
+            if grant_count == 0 {
+                break;
+            }
             self.issue_grant(now, cell, (work, due_at), fetcher, grant_count, outputs);
             count -= grant_count;
         }
         count
     }
 
-    /// Chooses who fetches the shortfall of `work`: its own phone if no other waits. Otherwise many relays do, so that
-    /// no single opt-out loses much. Returns `None` if `work` must wait until the bus has drained a relay buffer.
+    /// Returns how many of `count` pieces fit into the window of `fetcher`, or 0 if so small a grant should wait.
+    fn limit_to_link(&self, cell: &Cell, work: &OriginWork, fetcher: Fetcher, count: usize) -> usize {
+        let phone = fetcher.get_phone(cell);
+        let link = cell.get_link(phone);
+        let window = match link.piece_rate {
+            None if work.is_link_required => return count,
+            // Even the slowest link advances a request that has nothing else.
+            _ if work.is_link_required || work.class == Class::Deadline => link.get_window(work.class).max(2.0),
+            _ => link.get_window(work.class),
+        };
+        let free_count = (window - self.open.count_phone_pieces(phone, work.class)) as usize;
+        let min_count = count.min(MIN_GRANT_PIECES.min(window / 2.0).ceil() as usize);
+        if free_count >= min_count { count.min(free_count) } else { 0 }
+    }
+
+    /// Chooses who fetches the shortfall of `work`: its own phone if no other waits and its link suffices. Otherwise
+    /// many relays do, so that no single opt-out loses much. Returns `None` if `work` must wait for a relay.
     fn select_fetcher(
         &mut self,
         now: Timestamp,
@@ -149,14 +177,33 @@ impl GrantIssuer {
         grant_count: usize,
     ) -> Option<Fetcher> {
         let slot = work.part.request;
-        let Request { clip, allowances, .. } = cell.requests[slot];
-        if allowances.relay <= 0 || iterate_waiting_requests(cell, work.part).count() <= 1 {
+        let Request { clip, phone, allowances, .. } = cell.requests[slot];
+        let is_link_sufficient =
+            work.piece_count <= cell.estimate_piece_rate(phone) * (work.time_left_s / 2.0).max(GRANT_TIME_S / 2.0);
+        if allowances.relay <= 0 || (is_link_sufficient && iterate_waiting_requests(cell, work.part).count() <= 1) {
             return Some(Fetcher::Requester(slot));
         }
+        // Work that can wait measures further links, because a few relays would each hold too much of it.
+        let can_wait = work.class != Class::Deadline || work.time_left_s > 2.0 * OUTCOME_TIME_S;
+        let grades = match can_wait && lacks_fast_relays(cell) {
+            true => [LinkGrade::Unmeasured, LinkGrade::Fast],
+            false => [LinkGrade::Fast, LinkGrade::Unmeasured],
+        };
+        let (class, open_counts) = (work.class, &self.open.count_pieces_by_phone(work.class));
         let fetcher = [false, true].into_iter().find_map(|ignores_backoff| {
-            let query = RelayQuery { now, clip, piece_count: grant_count, ignores_backoff };
-            self.find_free_fetcher(cell, work.part, RelayQuery { piece_count: max_grant_count, ..query })
-                .or_else(|| self.open.reclaim_relay(cell, query).map(Fetcher::Relay))
+            let build_query =
+                |grade| RelayQuery { now, clip, piece_count: grant_count, class, grade, open_counts, ignores_backoff };
+            // Evicted pieces can be needed again, so only a slow link is worse than a full buffer.
+            [&grades[..], &[LinkGrade::Slow]].into_iter().find_map(|grades| {
+                let queries = grades.iter().map(|&grade| build_query(grade));
+                let find_free = |query| {
+                    self.find_free_fetcher(cell, work.part, RelayQuery { piece_count: max_grant_count, ..query })
+                };
+                let fetcher = queries.clone().find_map(find_free);
+                fetcher.or_else(|| {
+                    queries.clone().find_map(|query| self.open.reclaim_relay(cell, query)).map(Fetcher::Relay)
+                })
+            })
         });
         fetcher.or_else(|| {
             // Admission has booked one copy for all requesters, so only preemptible work may cost a copy for each.

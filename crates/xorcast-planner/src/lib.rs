@@ -14,6 +14,7 @@ mod grants;
 mod groups;
 mod inherited_pieces;
 mod interface;
+mod links;
 mod matcher;
 mod obligation;
 mod open_grants;

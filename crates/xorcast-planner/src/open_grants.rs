@@ -1,5 +1,6 @@
 //! The grants whose results have not arrived, and the work that they already cover.
 
+use rustc_hash::FxHashMap;
 use xorcast_admission::Demand;
 use xorcast_proto::{GrantSerial, PieceIndex, RequestId, Timestamp};
 
@@ -62,9 +63,30 @@ impl OpenGrants {
         self.grants.push(grant);
     }
 
-    /// Gives up on the relays that have used half of the requester's time.
-    pub fn remove_stale_relays(&mut self, now: Timestamp) {
-        self.grants.retain(|grant| grant.request.is_some() || now - grant.issued_at < grant.request_deadline - now);
+    /// Gives up on the relays that have used half of the requester's time, or whose links have turned out too slow.
+    pub fn remove_stale_relays(&mut self, now: Timestamp, cell: &Cell) {
+        self.grants.retain(|grant| {
+            let is_slow = |rate| {
+                grant.pieces.len() as f64
+                    > rate * (OUTCOME_TIME_S + cell.get_link(grant.phone).round_trip.as_secs_f64())
+            };
+            let has_time = now - grant.issued_at < grant.request_deadline - now;
+            grant.request.is_some() || (has_time && !cell.get_link(grant.phone).piece_rate.is_some_and(is_slow))
+        });
+    }
+
+    /// Returns the pieces that each phone has on order in `class` and in more urgent ones.
+    pub fn count_pieces_by_phone(&self, class: Class) -> FxHashMap<PhoneSlot, usize> {
+        let mut counts = FxHashMap::default();
+        for grant in self.grants.iter().filter(|grant| grant.work.class <= class) {
+            *counts.entry(grant.phone).or_default() += grant.pieces.len();
+        }
+        counts
+    }
+
+    /// Like [`Self::count_pieces_by_phone`], for one phone.
+    pub fn count_phone_pieces(&self, phone: PhoneSlot, class: Class) -> f64 {
+        self.count_pieces(|grant| grant.phone == phone && grant.work.class <= class)
     }
 
     /// See [`RelayBuffers::reclaim_relay`].
@@ -108,11 +130,19 @@ impl OpenGrants {
         self.grants.iter().any(|grant| grant.request == Some(slot) && grant.work.class == Class::Deadline)
     }
 
-    /// Returns the open pieces of `class` that are due by `due_at`.
-    pub fn count_due_pieces(&self, now: Timestamp, class: Class, due_at: Timestamp) -> f64 {
+    /// Returns the open pieces of `class` that are due by `due_at`, less those that are expected to be on their links.
+    pub fn count_due_pieces(&self, now: Timestamp, cell: &Cell, class: Class, due_at: Timestamp) -> f64 {
         // A due time moves a little from round to round.
         let is_due = |grant: &OpenGrant| grant.due_at.seconds_since(due_at) <= GRANT_TIME_S;
-        self.count_pieces(|grant| grant.work.class == class && is_due(grant) && !grant.is_overdue(now))
+        let count_queued = |grant: &OpenGrant| {
+            let piece_count = grant.pieces.len() as f64;
+            let transfer_time_s = cell.get_link(grant.phone).piece_rate.map_or(0.0, |rate| piece_count / rate);
+            let link_time_s = transfer_time_s + 2.0 * cell.get_extra_delay(grant.phone).as_secs_f64();
+            piece_count * GRANT_TIME_S / (GRANT_TIME_S + link_time_s)
+        };
+        let grants =
+            self.grants.iter().filter(|grant| grant.work.class == class && is_due(grant) && !grant.is_overdue(now));
+        grants.map(count_queued).sum()
     }
 
     fn count_own_pieces(&self, cell: &Cell, part: Part, is_counted: impl Fn(&OpenGrant) -> bool) -> f64 {

@@ -1,6 +1,7 @@
 //! The cell's phones, their consent leases and their quarantine.
 //!
-//! A phone is in [`PhoneTable::sharers`] only while it consents, its lease runs and it is not quarantined.
+//! A phone is in [`PhoneTable::sharers`] only while it consents, its lease runs, it is not quarantined, and its
+//! orders arrive in time for their round.
 //! Every sender is drawn from that set. A cell without requests renews no leases, and counts its phones without them.
 
 use std::time::Duration;
@@ -20,6 +21,9 @@ pub const MAX_REPORTS_PER_RECEIVER: usize = 128;
 const MIN_EXCLUSION_DURATION: Duration = Duration::from_secs(1);
 /// Exceeds the default deadline, so that a request meets a failing relay only once.
 const RELAY_BACKOFF: Duration = Duration::from_secs(30);
+/// The frames of a sender whose round trip exceeds the cell's median by more arrive after they have counted as lost.
+const MAX_EXTRA_ROUND_TRIP: Duration = Duration::from_millis(250);
+const QUANTILE_INTERVAL: Duration = Duration::from_millis(250);
 /// Phone sets grow in steps of this many words, because each step copies every holder matrix.
 const GROWTH_WORDS: usize = bits::BLOCK_WORDS;
 
@@ -31,6 +35,10 @@ pub struct Phone {
     pub id: PhoneId,
     pub has_radio: bool,
     pub decode_mb_s: u32,
+    pub downlink_bytes_per_second: Option<u64>,
+    /// The reported one, or a shorter one of a later lease renewal. Zero if the phone has reported none.
+    pub round_trip: Duration,
+    reported_round_trip_ms: Option<u32>,
     pub completed_clips: Vec<ClipOffer>,
     is_consenting: bool,
     lease_expires_at: Timestamp,
@@ -56,6 +64,11 @@ pub struct PhoneTable {
     are_leases_required: bool,
     /// Smoothed over the latest renewals.
     round_trip: Duration,
+    /// Of all phones, at `quantiles_updated_at`.
+    median_round_trip: Duration,
+    /// The lowest decile of the measured rates, at the same time.
+    slow_downlink_rate: Option<u64>,
+    quantiles_updated_at: Timestamp,
 }
 
 impl Default for PhoneTable {
@@ -71,6 +84,9 @@ impl Default for PhoneTable {
             change_count: 0,
             are_leases_required: false,
             round_trip: Duration::ZERO,
+            median_round_trip: Duration::ZERO,
+            slow_downlink_rate: None,
+            quantiles_updated_at: Timestamp(0),
         }
     }
 }
@@ -143,6 +159,11 @@ impl PhoneTable {
             id,
             has_radio: status.has_radio,
             decode_mb_s: status.decode_mb_s,
+            downlink_bytes_per_second: status.downlink_bytes_per_second,
+            round_trip: previous
+                .filter(|phone| phone.reported_round_trip_ms == status.round_trip_ms)
+                .map_or(Duration::from_millis(status.round_trip_ms.unwrap_or(0).into()), |phone| phone.round_trip),
+            reported_round_trip_ms: status.round_trip_ms,
             completed_clips: status.offers.iter().take(MAX_OFFERS_PER_STATUS).copied().collect(),
             is_consenting,
             lease_expires_at: previous.map_or(now, |phone| phone.lease_expires_at),
@@ -183,6 +204,7 @@ impl PhoneTable {
             self.round_trip = (7 * self.round_trip + sample) / 8;
         }
         let phone = &mut self.phones[slot];
+        phone.round_trip = phone.round_trip.min(now - requested_at);
         if phone.is_consenting {
             phone.lease_expires_at = phone.lease_expires_at.max(requested_at.min(now) + LEASE_DURATION);
             self.update_sharer(now, slot);
@@ -191,6 +213,30 @@ impl PhoneTable {
 
     pub fn get_round_trip(&self) -> Duration {
         self.round_trip
+    }
+
+    pub fn get_median_round_trip(&self) -> Duration {
+        self.median_round_trip
+    }
+
+    /// Returns the bytes per second that nine in ten measured links reach.
+    pub fn get_slow_downlink_rate(&self) -> Option<u64> {
+        self.slow_downlink_rate
+    }
+
+    fn update_link_quantiles(&mut self, now: Timestamp) {
+        if now - self.quantiles_updated_at < QUANTILE_INTERVAL || self.phones.is_empty() {
+            return;
+        }
+        let mut rates = Vec::from_iter(self.phones.iter().filter_map(|(_, phone)| phone.downlink_bytes_per_second));
+        let index = rates.len() / 10;
+        self.slow_downlink_rate = (!rates.is_empty()).then(|| *rates.select_nth_unstable(index).1);
+        let mut round_trips = Vec::from_iter(self.phones.iter().map(|(_, phone)| phone.round_trip));
+        let median = *round_trips.select_nth_unstable(self.phones.len() / 2).1;
+        let min_limit = median.min(self.median_round_trip) + MAX_EXTRA_ROUND_TRIP;
+        (self.median_round_trip, self.quantiles_updated_at) = (median, now);
+        let distant = self.phones.iter().filter(|(_, phone)| phone.round_trip > min_limit).map(|(slot, _)| slot);
+        Vec::from_iter(distant).into_iter().for_each(|slot| self.update_sharer(now, slot));
     }
 
     /// Ends the lease of `slot` at `expires_at` unless the phone renews it first.
@@ -224,6 +270,7 @@ impl PhoneTable {
     pub fn expire_leases(&mut self, now: Timestamp, has_requests: bool) {
         self.are_leases_required = has_requests;
         self.expire_exclusions(now);
+        self.update_link_quantiles(now);
         if !has_requests {
             return;
         }
@@ -269,7 +316,11 @@ impl PhoneTable {
     fn update_sharer(&mut self, now: Timestamp, slot: PhoneSlot) {
         let Phone { id, is_consenting, lease_expires_at, excluded_until, .. } = self.phones[slot];
         let has_lease = now < lease_expires_at || !self.are_leases_required;
-        self.set_sharer(slot, is_consenting && has_lease && now >= excluded_until && !self.is_quarantined(id));
+        let is_near = self.phones[slot].round_trip <= self.median_round_trip + MAX_EXTRA_ROUND_TRIP;
+        self.set_sharer(
+            slot,
+            is_consenting && is_near && has_lease && now >= excluded_until && !self.is_quarantined(id),
+        );
     }
 
     fn set_sharer(&mut self, slot: PhoneSlot, is_sharer: bool) {

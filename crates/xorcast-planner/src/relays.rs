@@ -1,35 +1,85 @@
 //! The planner's copy of the phones' relay buffers, which hold origin pieces of clips that they have not requested.
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use xorcast_proto::{GrantSerial, PieceIndex, RELAY_BUFFER_PIECES, RequestId, Timestamp};
 
 use crate::bits;
 use crate::cell::Cell;
 use crate::clip::ClipSlot;
+use crate::links::Link;
 use crate::phones::PhoneSlot;
 use crate::request::Request;
-use crate::schedule::MIN_GRANT_PIECES;
+use crate::schedule::{Class, MIN_GRANT_PIECES};
 
-/// Of this many phones with free space, the one that buffers the fewest pieces becomes the relay.
+/// A relay is the best of this many phones with free space.
 const CANDIDATE_COUNT: usize = 16;
+/// A fast relay has a grant of the minimum size within this time beyond the cell's usual round trips.
+const MAX_FAST_FETCH_TIME_S: f64 = 0.4;
+/// Relays whose fetches differ by less than about this time are equally fast, so that they share the work.
+const FETCH_TIME_STEP_S: f64 = 0.1;
+
+/// What a phone's link is known to be, as a relay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LinkGrade {
+    Fast,
+    /// Its rate is unknown, and its round trip is that of a fast relay.
+    Unmeasured,
+    Slow,
+}
+
+impl LinkGrade {
+    fn from_link(cell: &Cell, link: Link) -> Self {
+        let max_time_s = MAX_FAST_FETCH_TIME_S + 2.0 * cell.get_usual_round_trip().as_secs_f64();
+        match link.estimate_fetch_time_s(MIN_GRANT_PIECES) {
+            Some(time_s) if time_s <= max_time_s => Self::Fast,
+            None if 2.0 * link.round_trip.as_secs_f64()
+                <= max_time_s / 2.0 + cell.get_usual_round_trip().as_secs_f64() =>
+            {
+                Self::Unmeasured
+            }
+            _ => Self::Slow,
+        }
+    }
+}
 
 /// Which phones may fetch a grant of `piece_count` pieces of `clip` for other phones.
 #[derive(Clone, Copy, Debug)]
-pub struct RelayQuery {
+pub struct RelayQuery<'a> {
     pub now: Timestamp,
     pub clip: ClipSlot,
     pub piece_count: usize,
+    pub class: Class,
+    pub grade: LinkGrade,
+    /// The pieces that each phone has on order, which count against its window.
+    pub open_counts: &'a FxHashMap<PhoneSlot, usize>,
     pub ignores_backoff: bool,
 }
 
-impl RelayQuery {
+impl RelayQuery<'_> {
     pub fn allows_phone(&self, cell: &Cell, phone: PhoneSlot) -> bool {
-        cell.phones.can_relay(phone) && (self.ignores_backoff || !cell.phones.has_relay_backoff(self.now, phone))
+        if !cell.phones.can_relay(phone) {
+            return false;
+        }
+        let link = cell.get_link(phone);
+        let window = link.get_window(self.class);
+        LinkGrade::from_link(cell, link) == self.grade
+            && window - self.count_open_pieces(phone) >= MIN_GRANT_PIECES.min(window.floor()).max(1.0)
+            && (self.ignores_backoff || !cell.phones.has_relay_backoff(self.now, phone))
     }
 
     fn allows_relay(&self, cell: &Cell, phone: PhoneSlot) -> bool {
         self.allows_phone(cell, phone) && is_relay(cell, self.clip, phone)
     }
+
+    fn count_open_pieces(&self, phone: PhoneSlot) -> f64 {
+        self.open_counts.get(&phone).map_or(0.0, |&count| count as f64)
+    }
+}
+
+/// Returns whether the cell knows too few fast relays to choose from.
+pub fn lacks_fast_relays(cell: &Cell) -> bool {
+    let is_fast = |&phone: &PhoneSlot| LinkGrade::from_link(cell, cell.get_link(phone)) == LinkGrade::Fast;
+    bits::iterate(cell.phones.get_sharers()).filter(is_fast).nth(CANDIDATE_COUNT - 1).is_none()
 }
 
 /// The pieces of one grant.
@@ -78,14 +128,23 @@ impl RelayBuffers {
         });
     }
 
-    /// Returns a relay that can store the pieces of `query` without evicting any.
+    /// Returns a relay that can store the pieces of `query` without evicting any: the fastest, and then the emptiest.
     pub fn find_free_relay(&self, cell: &Cell, query: RelayQuery) -> Option<PhoneSlot> {
-        let relays = bits::iterate(cell.phones.get_sharers())
+        // Phones in adjacent slots can share a fault, so the search for a new relay starts elsewhere each time.
+        let sharers = cell.phones.get_sharers();
+        let offset = if query.grade == LinkGrade::Fast { 0 } else { self.loads.len() + query.open_counts.len() };
+        let relays = bits::iterate_from(sharers, offset % sharers.len())
             .filter(|&phone| query.allows_relay(cell, phone) && self.has_space(phone, query.piece_count));
-        let candidates: Vec<_> = relays.take(CANDIDATE_COUNT).map(|phone| (phone, self.count_pieces(phone))).collect();
-        let min_count = candidates.iter().map(|&(_, count)| count).min()?;
+        let rank_relay = |phone| {
+            let (link, piece_count) = (cell.get_link(phone), query.count_open_pieces(phone) + query.piece_count as f64);
+            let time_s = link.estimate_fetch_time_s(piece_count).unwrap_or(2.0 * link.round_trip.as_secs_f64());
+            let delay_s = time_s - 2.0 * cell.get_usual_round_trip().as_secs_f64();
+            (phone, ((delay_s / FETCH_TIME_STEP_S) as u32, self.count_pieces(phone)))
+        };
+        let candidates: Vec<_> = relays.take(CANDIDATE_COUNT).map(rank_relay).collect();
+        let best_rank = candidates.iter().map(|&(_, rank)| rank).min()?;
         cell.phones
-            .select_least_used(candidates.iter().filter(|&&(_, count)| count == min_count).map(|&(phone, _)| phone))
+            .select_least_used(candidates.iter().filter(|&&(_, rank)| rank == best_rank).map(|&(phone, _)| phone))
     }
 
     /// Like [`Self::find_free_relay`], but evicts loads that await no broadcast. A later requester needs them again.

@@ -173,6 +173,8 @@ pub struct Request {
     pub delivery_ratio: f64,
     pub samples: ReceptionSamples,
     pub reported_at: Timestamp,
+    /// When orders first reach the bus after the acceptance has reached the phone.
+    pub listens_at: Timestamp,
     /// The time between the last two reports, clamped to the range of the periodic ones.
     report_interval: Duration,
     pub piece_set_reported_at: Timestamp,
@@ -248,6 +250,7 @@ impl Request {
             delivery_ratio,
             samples: ReceptionSamples::default(),
             reported_at: now,
+            listens_at: now,
             report_interval: MAX_PROGRESS_INTERVAL,
             piece_set_reported_at: now,
             allowances: Allowances {
@@ -286,7 +289,7 @@ impl Request {
     /// Returns whether the phone listens, and so gets airtime and grants.
     /// If not, the planner may be partitioned, and its orders would arrive stale.
     pub fn is_reporting(&self, now: Timestamp) -> bool {
-        self.is_active() && now - self.reported_at <= MIN_SUSPENSION
+        self.is_active() && self.listens_at <= now && now - self.reported_at <= MIN_SUSPENSION
     }
 
     /// Returns whether the next report should have arrived by `time`, with half a [`PROGRESS_INTERVAL`] for jitter.
@@ -407,6 +410,7 @@ impl Request {
         clock: &BusClock,
         parameters: &VenueParameters,
         progress: &Progress,
+        extra_delay: Duration,
     ) {
         let stripe_count = f64::from(parameters.geometry.stripe_count);
         let decay = SAMPLE_DECAY.powf((now - self.reported_at).div_duration_f64(PROGRESS_INTERVAL).min(1.0));
@@ -417,7 +421,7 @@ impl Request {
             segment.open_fetch_piece_count = report.open_fetch_piece_count;
         }
 
-        let first_unsettled = clock.get_first_unsettled(now);
+        let first_unsettled = clock.get_first_unsettled(now - extra_delay);
         let (current_round, current_frame_count) = progress
             .latest_round
             .and_then(|(tag, frame_count)| Some((clock.resolve_tag(tag)?, frame_count)))

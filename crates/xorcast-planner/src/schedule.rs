@@ -79,6 +79,8 @@ pub struct OriginWork {
     pub is_relayed: bool,
     /// Whether no sharer holds them, so that the phone which fetches them becomes their source.
     pub is_shortfall: bool,
+    /// Whether no other phone could fetch them, so that even an unmeasured link must carry them.
+    pub is_link_required: bool,
     /// Time until the origin must have sent them.
     pub time_left_s: f64,
     /// The airtime that relayed pieces need after that.
@@ -131,7 +133,8 @@ impl CellSchedule {
         let works = compute_schedule(&envelope, rescue_conditions, Scenario::Nominal, &rescued);
         let transmission_count: f64 = works.iter().map(|work| work.transmission_count).sum();
         let backlog_share = transmission_count / conditions.bus_rate / cell.parameters.deadline_s;
-        let overflow_counts = works.iter().map(|work| work.overflow_count);
+        // What no link carries stays on the bus, late.
+        let overflow_counts = works.iter().zip(&demands).map(count_deliverable_overflow);
         // After the delivery deadline, waiting for the outcome of ordered transmissions would use the stall reserve.
         let add_unconfirmed_pieces = |(demand, overflow_count): (&Demand, f64)| {
             let is_overdue = origin_load != OriginLoad::Overloaded && demand.without_radio_reserve().time_left_s <= 0.0;
@@ -148,6 +151,10 @@ impl CellSchedule {
             }
         }
         origin_work.extend(list_early_work(&envelope, clock, &sort_by_due_time(&by_deadline)));
+        if envelope.origin_share_rate > 0.0 {
+            let position = origin_work.partition_point(|work| work.class < Class::Spare);
+            origin_work.splice(position..position, list_probes(&demands, backlog_share > PACING_BACKLOG_SHARE));
+        }
         let steps = by_deadline.iter().filter(|_| origin_load != OriginLoad::Slack).filter_map(|demand| {
             let peak_count = cell.requests[demand.request].segments[demand.segment].peak_exposed_count;
             find_pace_step(demand, peak_count, cell.parameters.deadline_s)
@@ -228,6 +235,31 @@ fn find_pace_step(demand: &Demand, peak_count: f64, deadline_s: f64) -> Option<D
     })
 }
 
+/// An unmeasured link may carry the overflow, and its first grant tells.
+fn count_deliverable_overflow((work, demand): (&Work, &Demand)) -> f64 {
+    (work.overflow_count - f64::from(demand.is_link_measured) * work.undeliverable_count).max(0.0)
+}
+
+/// Lists a small grant for each request whose link is unknown, and which may need it. Its pieces are due last.
+fn list_probes(demands: &[Demand], is_bus_loaded: bool) -> impl Iterator<Item = OriginWork> {
+    demands.chunk_by(|left, right| left.request == right.request).filter_map(move |parts| {
+        let last =
+            parts.last().filter(|last| !last.is_link_measured && last.is_reachable && last.link_deficit > 0.0)?;
+        let is_needed = is_bus_loaded || parts.iter().any(|part| part.shortfall_after_loss > 0.0);
+        (is_needed && last.piece_count >= MIN_GRANT_PIECES).then_some(OriginWork {
+            part: last.into(),
+            class: Class::Playback,
+            piece_count: MIN_GRANT_PIECES,
+            is_relayed: false,
+            is_shortfall: last.shortfall > 0.0,
+            is_link_required: false,
+            time_left_s: OUTCOME_TIME_S,
+            airtime_s: 0.0,
+            total_count: 0.0,
+        })
+    })
+}
+
 /// Lists what the bus has no time for, and what no sharer holds.
 fn list_origin_work(
     conditions: Conditions,
@@ -238,11 +270,14 @@ fn list_origin_work(
     let (mut works, mut relayed_flows) = (Vec::new(), FlowMaxima::default());
     let (mut total_count, mut relayed_sum) = (0.0, 0.0);
     for (demand, overflow_count) in demands.iter().zip(overflow_counts) {
-        let is_relayed =
-            demand.is_shortfall_relayed && (class != Class::Deadline || demand.time_left_s > MIN_RELAY_TIME_S);
-        let (relayed_count, direct_count) = match is_relayed {
-            true => ((demand.shortfall - overflow_count).max(0.0), overflow_count),
-            false => (0.0, (overflow_count + demand.shortfall).min(demand.piece_count.max(demand.shortfall))),
+        let has_time = class != Class::Deadline || demand.time_left_s > MIN_RELAY_TIME_S || demand.link_deficit > 0.0;
+        let (relayed_count, direct_count) = match has_time && demand.is_reachable {
+            true if demand.is_shortfall_relayed => ((demand.shortfall - overflow_count).max(0.0), overflow_count),
+            true if demand.count_relayed_pieces() >= 1.0 => {
+                let relayed_count = demand.count_relayed_pieces();
+                ((relayed_count - overflow_count).max(0.0), overflow_count + demand.shortfall - relayed_count)
+            }
+            _ => (0.0, (overflow_count + demand.shortfall).min(demand.piece_count.max(demand.shortfall))),
         };
         let added_count = relayed_flows.raise_flow(demand.flow, relayed_count / demand.delivery_ratio);
         relayed_sum += added_count;
@@ -251,8 +286,17 @@ fn list_origin_work(
             let airtime_s = f64::from(is_relayed) * relayed_sum / conditions.bus_rate;
             let (part, is_shortfall, time_left_s) =
                 (demand.into(), demand.shortfall > 0.0, demand.time_left_s - airtime_s);
-            let work =
-                OriginWork { part, class, piece_count, is_relayed, is_shortfall, time_left_s, airtime_s, total_count };
+            let work = OriginWork {
+                part,
+                class,
+                piece_count,
+                is_relayed,
+                is_shortfall,
+                is_link_required: !demand.is_reachable,
+                time_left_s,
+                airtime_s,
+                total_count,
+            };
             works.extend((piece_count > 0.0).then_some(work));
         }
     }
@@ -265,8 +309,9 @@ fn list_early_work(envelope: &Envelope, clock: &BusClock, by_due_time: &[Demand]
     let conditions = clock.get_conditions(FAULT_GAP_S);
     let works = compute_schedule(envelope, conditions, Scenario::Nominal, by_due_time);
     // The bus carries a shortfall once for all of its requesters, however late.
-    let get_overflow =
-        |(work, demand): (&Work, &Demand)| if demand.shortfall > 0.0 { 0.0 } else { work.overflow_count };
+    let get_overflow = |(work, demand): (&Work, &Demand)| {
+        if demand.shortfall > 0.0 { 0.0 } else { count_deliverable_overflow((work, demand)) }
+    };
     let overflow_counts = works.iter().zip(by_due_time).map(get_overflow);
     let mut works = list_origin_work(conditions, Class::Playback, by_due_time, overflow_counts);
     // Work that the cell's part of the origin could still do later only saves time.
@@ -289,6 +334,7 @@ fn list_costly_work(cell: &Cell, demands: &[Demand]) -> impl Iterator<Item = Ori
             piece_count,
             is_relayed: false,
             is_shortfall: false,
+            is_link_required: false,
             time_left_s: f64::INFINITY,
             airtime_s: 0.0,
             total_count: 0.0,

@@ -1,7 +1,8 @@
 //! The model of a phone's link, and service on unequal links.
 
+use rayon::prelude::*;
 use xorcast_proto::Scheme;
-use xorcast_sim::{SimulationOptions, simulate};
+use xorcast_sim::{SimulationOptions, simulate, simulate_schedule, test_fault_schedule};
 use xorcast_workload::*;
 
 /// Returns the record of the only request of a venue, at 5 s, for a clip of 10 MB that only the origin sends.
@@ -28,4 +29,61 @@ fn link_limits_the_rate_and_delays_the_decision() {
     assert!(finish_s > 8.0, "{finish_s} s");
     let (decision_s, _) = get_times_s(simulate_origin_request(None, Some(400.0)));
     assert!((0.4..0.6).contains(&decision_s), "{decision_s} s");
+}
+
+/// Returns the mean served and played share of three seeds, after asserting every promise.
+fn measure_shares(options: &GeneratorOptions) -> [f64; 2] {
+    let simulate_seed = |seed| {
+        let report = simulate_schedule(&GeneratorOptions { seed, ..options.clone() }).unwrap();
+        assert!(report.has_passed(), "seed {seed}:\n{report}");
+        [report.figures.low_rtt_served_share, report.figures.low_rtt_played_share]
+    };
+    let shares: Vec<_> = (1..=3).into_par_iter().map(simulate_seed).collect();
+    [0, 1].map(|index| shares.iter().map(|pair| pair[index]).sum::<f64>() / 3.0)
+}
+
+fn build_venue_with_unplaced_clip() -> GeneratorOptions {
+    let demo = GeneratorOptions::from_preset(Preset::Demo);
+    GeneratorOptions { unplaced_share: 0.2, low_rendition_ratio: 0.125, origin_count: Some(2), ..demo }
+}
+
+#[test]
+fn unequal_links_make_no_request_late() {
+    let options = build_venue_with_unplaced_clip();
+    let [expected_share, _] = measure_shares(&options);
+    for unequal in [
+        GeneratorOptions { link_mbit_s: 16.0, link_rtt_ms: 60.0, ..options.clone() },
+        GeneratorOptions { slow_link_share: 0.2, ..options },
+    ] {
+        let [served_share, played_share] = measure_shares(&unequal);
+        assert!(served_share > 0.85 * expected_share, "served {served_share} instead of {expected_share}");
+        assert!(played_share > 0.97, "played {played_share}");
+    }
+}
+
+#[test]
+fn relays_serve_a_phone_whose_link_carries_almost_nothing() {
+    let options = GeneratorOptions { demand: 0.0, storage_mb: 0.0, clip_count: 2, ..build_venue_with_unplaced_clip() };
+    let mut workload = generate_workload(&options).unwrap();
+    workload.phones[0].link_mbit_s = Some(0.5);
+    workload.events = vec![Event { time_s: 5.0, kind: EventKind::Request { phone: 0, clip: 0 } }];
+    let workload = workload.apply_scale(DEFAULT_SCALE).unwrap();
+    let report = xorcast_sim::simulate_without_files(&workload, &Default::default()).unwrap();
+    assert!(report.has_passed() && report.figures.served_count == 1, "{report}");
+}
+
+/// journal/bugs/unmeasured-link-without-radio.md
+#[test]
+#[should_panic(expected = "known bug: an unmeasured link is accepted without a radio")]
+fn slow_phone_without_a_radio_is_refused_or_served_in_time() {
+    let options = GeneratorOptions {
+        bus_mbit_s: 0.0,
+        demand: 0.05,
+        link_mbit_s: 8.0,
+        link_sigma: 0.0,
+        ..GeneratorOptions::from_preset(Preset::Demo)
+    };
+    if let Some(report) = test_fault_schedule(&options, true).unwrap() {
+        panic!("known bug: an unmeasured link is accepted without a radio:\n{report}");
+    }
 }

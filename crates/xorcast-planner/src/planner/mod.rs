@@ -263,7 +263,9 @@ impl Planner {
                 return Err(self.draw_refusal(RefusalReason::Overloaded));
             }
             self.cell.requests[slot].stage = Stage::Activated;
-            self.cell.requests[slot].reported_at = now;
+            let extra_delay = self.cell.get_extra_delay(self.cell.requests[slot].phone);
+            let request = &mut self.cell.requests[slot];
+            (request.listens_at, request.reported_at) = (now + extra_delay, now + 2 * extra_delay);
         }
         let clip = &self.cell.clips[self.cell.requests[slot].clip];
         let count = clip.source_piece_count;
@@ -493,8 +495,9 @@ impl Planner {
             self.cell.requests[slot].stalled_ms = progress.stalled_ms;
             self.cell.record_stall(slot, Duration::from_millis((progress.stalled_ms - stalled_ms).into()));
         }
+        let extra_delay = self.cell.get_extra_delay(self.cell.requests[slot].phone);
         let request = &mut self.cell.requests[slot];
-        request.handle_progress(now, &self.clock, &self.cell.parameters, progress);
+        request.handle_progress(now, &self.clock, &self.cell.parameters, progress, extra_delay);
         if progress.sum_deficits() > 0 {
             self.cell.clips[request.clip].load_holders();
         }

@@ -129,7 +129,9 @@ pub(super) fn check_requests<'a>(
         for late @ &RequestSummary { start_s, phone, record, .. } in
             late_requests.iter().map(|&index| &summaries[index])
         {
-            let radio_loss = history.find_radio_loss(start_s, record.finished_at_s.unwrap_or(start_s), &cells[phone]);
+            // A venue without a bus has no radio to lose.
+            let finish_s = record.finished_at_s.filter(|_| workload.scenario.bus_mbit_s > 0.0).unwrap_or(start_s);
+            let radio_loss = history.find_radio_loss(start_s, finish_s, &cells[phone]);
             let link_excess = radio_loss.filter(|&(loss_s, has_returned)| {
                 let count_readable_bytes = |index| {
                     let rows = progress.get(&index).into_iter().flatten();
