@@ -72,6 +72,17 @@ impl VenueState {
         }
         let period = self.get_attendance_period();
         self.attendance.connections.extend(phones.iter().map(|&(phone, token_ids)| (phone, (period, token_ids))));
+        phones.iter().for_each(|&(phone, _)| self.phones.occupy_role(phone));
+    }
+
+    /// Ends the current match. If it had a viewer, new phones may take the roles of the phones that missed it.
+    pub(super) fn end_match(&mut self) {
+        let period = self.get_attendance_period();
+        self.totals.end_match();
+        if self.get_attendance_period() != period {
+            let connections = &self.attendance.connections;
+            self.phones.vacate_roles(|phone| connections.get(&phone).is_none_or(|(last, _)| *last != period));
+        }
     }
 
     /// Before the first match, an enrolment alone shows that a phone has connected in the current period.

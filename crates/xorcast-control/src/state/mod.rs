@@ -252,7 +252,7 @@ impl VenueState {
         }
         if std::mem::replace(&mut self.phase, phase) != phase && phase == Phase::Placement {
             if !is_outside_match {
-                self.totals.end_match();
+                self.end_match();
             }
             self.staged_parts.clear_parts();
             self.purge_versions();

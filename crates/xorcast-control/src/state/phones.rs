@@ -85,12 +85,16 @@ pub(super) struct PhoneTable {
     pub(super) entries: FxHashMap<PhoneId, PhoneEntry>,
     /// For each cell, the number of its phones that have each role.
     pub(super) role_counts: BTreeMap<CellId, Vec<u32>>,
+    /// For each cell, the roles whose phones all missed the last match, and have not connected since.
+    #[serde(default)]
+    pub(super) vacant_roles: BTreeMap<CellId, BTreeSet<Role>>,
     /// For each slot, the number of phones with a record.
     pub(super) holder_counts: Vec<u32>,
 }
 
 impl PhoneTable {
-    /// A phone gets `cached_role`, or else keeps its role. Otherwise it gets the lowest that no phone of `ticket_cell` has.
+    /// A phone gets `cached_role`, or else keeps its role. Otherwise it gets the lowest that is vacant, or that no phone
+    /// of `ticket_cell` has (journal/role-reuse.md).
     pub(super) fn enrol_phone(
         &mut self,
         phone: PhoneId,
@@ -103,7 +107,9 @@ impl PhoneTable {
             self.role_counts.entry(entry.ticket_cell).and_modify(|counts| counts[entry.role.0 as usize] -= 1);
         }
         let counts = self.role_counts.entry(ticket_cell).or_default();
-        let find_free_role = || counts.iter().position(|&count| count == 0).unwrap_or(counts.len());
+        let vacant_role = self.vacant_roles.get(&ticket_cell).and_then(BTreeSet::first);
+        let lower_counts = &counts[..vacant_role.map_or(counts.len(), |role| role.0 as usize)];
+        let find_free_role = || lower_counts.iter().position(|&count| count == 0).unwrap_or(lower_counts.len());
         let role = check_claimed_role(cached_role).or(previous.map(|entry| entry.role));
         let role = role.map_or_else(find_free_role, |role| role.0 as usize);
         counts.resize(counts.len().max(role + 1), 0);
@@ -118,7 +124,26 @@ impl PhoneTable {
             entry.report_sequence = 0;
         }
         (entry.ticket_cell, entry.role, entry.quota_bytes) = (ticket_cell, Role(role as u32), quota_bytes);
-        entry.role
+        self.occupy_role(phone);
+        Role(role as u32)
+    }
+
+    /// Keeps new phones from taking the role of `phone` until it misses a match.
+    pub(super) fn occupy_role(&mut self, phone: PhoneId) {
+        if let Some(entry) = self.entries.get(&phone) {
+            self.vacant_roles.entry(entry.ticket_cell).and_modify(|roles| _ = roles.remove(&entry.role));
+        }
+    }
+
+    /// Makes exactly those roles vacant whose phones are all absent. An absent phone keeps its role and its records.
+    pub(super) fn vacate_roles(&mut self, is_absent: impl Fn(PhoneId) -> bool) {
+        self.vacant_roles.clear();
+        for entry in self.entries.values() {
+            self.vacant_roles.entry(entry.ticket_cell).or_default().insert(entry.role);
+        }
+        for phone in Vec::from_iter(self.entries.keys().copied().filter(|&phone| !is_absent(phone))) {
+            self.occupy_role(phone);
+        }
     }
 
     /// Skips the holdings of purged versions. Repeating the last report changes nothing.

@@ -115,12 +115,35 @@ fn count_rebuildable_clips_with_turnover(replaced_count: usize) -> usize {
 
 /// journal/bugs/crowd-turnover-unbalances-placement.md
 #[test]
-#[should_panic(expected = "known bug: turnover unbalances the placement")]
 fn full_cell_keeps_its_redundancy_when_new_phones_replace_absent_ones() {
     assert_eq!(count_rebuildable_clips_with_turnover(0), 20);
     let clip_count = count_rebuildable_clips_with_turnover(12);
-    assert!(
-        clip_count >= 18,
-        "known bug: turnover unbalances the placement ({clip_count} of 20 clips are rebuildable)"
-    );
+    assert!(clip_count >= 18, "{clip_count} of 20 clips are rebuildable");
+}
+
+#[test]
+fn new_phone_takes_the_lowest_role_whose_phones_missed_the_last_match() {
+    let parameters = VenueParameters { cell_count: 1, phones_per_cell: 6, ..VenueParameters::reference(50) };
+    let mut state = create_filled_state(&parameters, 1);
+    let enrol_phone = |state: &mut VenueState, id| {
+        let (phone, quota_bytes) = (PhoneId(id), parameters.typical_quota_bytes);
+        state.apply(&Command::Enrol { phone, ticket_cell: CellId(0), quota_bytes, options: Default::default() });
+        state.get_phone_placement(phone).unwrap().role.0
+    };
+    connect_phones(&mut state, 0, 0..2);
+    state.apply(&Command::SetPhase(Phase::Live));
+    state.apply(&Command::SetPhase(Phase::Placement));
+    assert_eq!(enrol_phone(&mut state, 10), 6, "a rehearsal without a viewer frees no role");
+
+    let (placement, stage) = (state.get_phone_placement(PhoneId(2)), RequestStage::Accepted(Rendition::Original));
+    let (clip_id, cell, requested_at) = (Some("clip-0".into()), CellId(0), MATCH_END);
+    let reports = vec![AnonymousReport { report_tag: 1, viewer_tag: 1, clip_id, cell, stage, requested_at }];
+    connect_phones(&mut state, 0, 10..11);
+    state.apply(&Command::SetPhase(Phase::Live));
+    state.apply(&Command::RecordRequests { replica: ReplicaIndex(0), now: MATCH_END, reports });
+    state.apply(&Command::SetPhase(Phase::Placement));
+    // Phone 3 returns before the new phones, and phone 2 after them.
+    connect_phones(&mut state, 100, 3..4);
+    assert_eq!([11, 12, 13, 14, 2].map(|id| enrol_phone(&mut state, id)), [2, 4, 5, 7, 2]);
+    assert_eq!(state.get_phone_placement(PhoneId(2)), placement);
 }
