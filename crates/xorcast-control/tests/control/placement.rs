@@ -98,11 +98,16 @@ fn phone_keeps_its_role_in_another_cell_and_frees_it_in_the_first() {
 fn leader_allocates_a_new_clip_and_keeps_the_other_layouts() {
     let mut cluster = Cluster::start();
     let list_layouts = |state: &VenueState| (0..30).map(|index| state.get_layout(ContentId(index))).collect::<Vec<_>>();
-    let expected = list_layouts(&cluster.state);
+    let mut expected = list_layouts(&cluster.state);
+    // The new clip displaces the last whole one, which gets a new content ID for a layout with recovery pieces.
+    let displaced = expected[4].take().unwrap();
+    assert_eq!(displaced.placed_piece_count, displaced.source_piece_count);
     cluster.state.apply(&Command::Publish(vec![create_publication("new", 100, Some(5.0))]));
     cluster.advance_ms(5000);
     assert!(cluster.state.is_allocation_current() && cluster.state.get_layout(ContentId(30)).is_some());
     assert_eq!(list_layouts(&cluster.state), expected);
+    let renewed = cluster.state.get_layout(cluster.state.get_current_version("clip-4").unwrap().content).unwrap();
+    assert!(renewed.placed_piece_count > renewed.source_piece_count);
     assert_eq!(cluster.phones[0].inbox.last(), Some(&CoordinatorMessage::AllocationChanged { revision: 2 }));
 }
 
