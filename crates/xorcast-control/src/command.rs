@@ -57,6 +57,9 @@ pub enum Command {
         signer: [u8; 32],
     },
     SetAllocation(Box<AllocationUpdate>),
+    /// In `placement`, gives each of these current files a new content ID, and so a new layout. Phones replace their
+    /// pieces of it.
+    RenewContents(Vec<ContentId>),
     Enrol {
         phone: PhoneId,
         ticket_cell: CellId,

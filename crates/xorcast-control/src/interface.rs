@@ -65,7 +65,7 @@ impl ProposalId {
 
 impl AllocationJob {
     pub fn run(self) -> Output {
-        Output::Replica(ReplicaInput::Optimized(self.compute_update()))
+        Output::Replica(ReplicaInput::Optimized(Box::new(self.compute_command())))
     }
 }
 
@@ -163,7 +163,7 @@ pub enum ReplicaInput {
     },
     /// The replica's planners make progress, but late.
     Overloaded,
-    Optimized(Box<crate::AllocationUpdate>),
+    Optimized(Box<Command>),
     OriginReport(xorcast_api::OriginReport),
     /// A planner has had to repeat the proposal of an admission.
     CommitDelayed,

@@ -75,7 +75,7 @@ impl Constraints {
 }
 
 /// Returns the distinct pieces that a cell is expected to have after the tolerated sharer loss.
-fn estimate_surviving_pieces(parameters: &VenueParameters, layout: &Layout, fraction: f64) -> f64 {
+pub(crate) fn estimate_surviving_pieces(parameters: &VenueParameters, layout: &Layout, fraction: f64) -> f64 {
     let (piece_count, phone_count) =
         (fraction * f64::from(layout.source_piece_count), parameters.phones_per_cell.max(1));
     estimate_available_pieces(layout, piece_count, phone_count, 1.0 - get_surviving_share(parameters))
@@ -83,7 +83,7 @@ fn estimate_surviving_pieces(parameters: &VenueParameters, layout: &Layout, frac
 
 /// Returns the least stored fraction at which a cell can rebuild a clip with `layout` after the tolerated sharer loss,
 /// up to [`MAX_REBUILD_COPY_COUNT`] copies.
-fn find_rebuild_fraction(parameters: &VenueParameters, layout: &Layout) -> f64 {
+pub(crate) fn find_rebuild_fraction(parameters: &VenueParameters, layout: &Layout) -> f64 {
     let sufficient_count = (SURVIVING_COPY_COUNT * f64::from(layout.source_piece_count))
         .min(SUFFICIENT_PLACED_SHARE * f64::from(layout.placed_piece_count));
     let get_fraction = |copy_count| (f64::from(copy_count) / f64::from(parameters.phones_per_cell.max(1))).min(1.0);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use xorcast_proto::{Timestamp, VenueParameters};
 
 use super::proposals::ProposalQueue;
-use crate::{AllocationUpdate, Command, Output, VenueState};
+use crate::{Command, Output, VenueState};
 
 /// The optimizer runs once the catalog has not changed for this long. Layouts are final once they are assigned, so a
 /// series of publications should be allocated together.
@@ -79,9 +79,8 @@ impl LeaderDuties {
         }
     }
 
-    pub(super) fn handle_optimized(&mut self, now: Timestamp, update: Box<AllocationUpdate>) -> Command {
+    pub(super) fn handle_optimized(&mut self, now: Timestamp) {
         self.is_optimizing = false;
         self.next_optimization_at = now + ALLOCATION_COMMIT_TIMEOUT;
-        Command::SetAllocation(update)
     }
 }

@@ -117,8 +117,9 @@ impl Replica {
             ReplicaInput::Overloaded => self.record_overload(now),
             ReplicaInput::CommitDelayed => self.detector.commits.is_stalled = true,
             ReplicaInput::OriginReport(report) => self.origin_monitor.record_report(now, report),
-            ReplicaInput::Optimized(update) => {
-                self.proposals.propose_command(self.leader_duties.handle_optimized(now, update), outputs);
+            ReplicaInput::Optimized(command) => {
+                self.leader_duties.handle_optimized(now);
+                self.proposals.propose_command(*command, outputs);
             }
         }
     }

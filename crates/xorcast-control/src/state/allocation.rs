@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use xorcast_placement::{Allocation, ClipAllocation, ClipForecast, allocate_storage, allocate_top_up};
+use xorcast_placement::{
+    Allocation, ClipAllocation, ClipForecast, allocate_storage, allocate_top_up, list_obsolete_layouts,
+};
 use xorcast_planner::PlacementView;
 use xorcast_proto::{ContentId, Layout, VenueParameters};
 
@@ -37,6 +39,8 @@ pub struct AllocationJob {
     /// For a top-up, the versions from before the match with the editors' forecast.
     prematch_clips: Option<Vec<ClipForecast>>,
     frozen_layouts: Vec<Layout>,
+    /// Phones have the time to replace their pieces of a version.
+    can_renew_contents: bool,
     /// The retired versions with open requests. They get no storage, and planners need their layouts.
     retired_clips: Vec<ClipAllocation>,
     base_revision: u64,
@@ -48,7 +52,18 @@ impl AllocationJob {
         self.parameters.clone_from(parameters);
     }
 
-    pub(crate) fn compute_update(self) -> Box<AllocationUpdate> {
+    /// Returns the renewal of obsolete layouts, after which the allocation is outdated again, or else the allocation.
+    pub(crate) fn compute_command(self) -> Command {
+        self.compute_renewal().unwrap_or_else(|| Command::SetAllocation(self.compute_update()))
+    }
+
+    fn compute_renewal(&self) -> Option<Command> {
+        let frozen_layouts = if self.can_renew_contents { &self.frozen_layouts[..] } else { &[] };
+        let contents = list_obsolete_layouts(&self.parameters, &self.clips, frozen_layouts);
+        (!contents.is_empty()).then_some(Command::RenewContents(contents))
+    }
+
+    fn compute_update(self) -> Box<AllocationUpdate> {
         let Self { parameters, clips, prematch_clips, frozen_layouts, base_revision, catalog_revision, .. } = self;
         let mut allocation = match &prematch_clips {
             Some(prematch_clips) => allocate_top_up(&parameters, &clips, prematch_clips, &frozen_layouts),
@@ -77,6 +92,11 @@ impl VenueState {
     /// Runs the optimizer at once, for a driver that prepares a state without running a [`crate::Replica`].
     pub fn compute_allocation(&self, parameters: &VenueParameters) -> Command {
         Command::SetAllocation(self.create_allocation_job(parameters).compute_update())
+    }
+
+    /// Returns the command that a leader would commit before [`Self::compute_allocation`], if there is one.
+    pub fn compute_renewal(&self, parameters: &VenueParameters) -> Option<Command> {
+        self.create_allocation_job(parameters).compute_renewal()
     }
 
     /// A new allocation waits for the end of a burst. It would send every phone an assignment, while
@@ -135,9 +155,17 @@ impl VenueState {
             clips,
             prematch_clips,
             frozen_layouts: layouts.filter(|layout| self.is_layout_frozen(layout.content)).collect(),
+            can_renew_contents: self.phase == Phase::Placement,
             retired_clips: retired_clips.map(|&clip| ClipAllocation { millipiece_count: 0, ..clip }).collect(),
             base_revision: self.allocation.revision,
             catalog_revision: self.catalog.revision,
+        }
+    }
+
+    /// The match can have started while the optimizer ran.
+    pub(super) fn renew_contents(&mut self, contents: &[ContentId]) {
+        if self.phase == Phase::Placement {
+            contents.iter().for_each(|&content| self.catalog.renew_content(content));
         }
     }
 

@@ -149,6 +149,14 @@ impl Catalog {
         Ok(())
     }
 
+    /// Replaces the entry of `content` with one of the same file and segments, unless it is retired.
+    pub(super) fn renew_content(&mut self, content: ContentId) {
+        let Some(entry) = self.versions.get_mut(&content).filter(|entry| !entry.is_retired) else { return };
+        entry.is_retired = true;
+        let VersionEntry { clip_id, version, .. } = entry.clone();
+        self.set_file(&clip_id, version.rendition, &version.manifest, version.media_type);
+    }
+
     /// Removes the retired entries that are not in `used_contents`, and returns their slots.
     pub(super) fn purge_versions(&mut self, used_contents: &BTreeSet<ContentId>) -> BTreeSet<Slot> {
         let purged = self.versions.extract_if(|content, entry| entry.is_retired && !used_contents.contains(content));
@@ -203,7 +211,7 @@ impl Catalog {
             Rendition::Low => &mut clip.low_rendition,
         };
         if let Some(entry) = current.and_then(|content| self.versions.get_mut(&content)) {
-            if entry.version.manifest.payload == manifest.payload {
+            if !entry.is_retired && entry.version.manifest.payload == manifest.payload {
                 entry.version.media_type = media_type;
                 return;
             }

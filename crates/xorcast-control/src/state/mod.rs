@@ -178,6 +178,7 @@ impl VenueState {
             }
             Command::RecordToken { ref token, signer } => self.record_token(token, signer)?,
             Command::SetAllocation(ref update) => self.set_allocation(update)?,
+            Command::RenewContents(ref contents) => self.renew_contents(contents),
             Command::Enrol { phone, ticket_cell, quota_bytes, options } => {
                 let previous_role = self.get_enrolment(phone).map(|(role, _)| role);
                 let role = self.phones.enrol_phone(phone, ticket_cell, quota_bytes, options.cached_role);

@@ -101,6 +101,7 @@ fn list_commands() -> Vec<Command> {
         Command::ImportSeats(vec![("A-1".into(), CellId(2))]),
         Command::Enrol { phone, ticket_cell: CellId(2), quota_bytes: 1_000_000, options: Default::default() },
         Command::RecordPlacement { phone, sequence: 4, is_full: true, holdings },
+        Command::RenewContents(vec![ContentId(1)]),
         Command::WhileIdle { command: Box::new(Command::SetPhase(Phase::Live)), pauses_admission: false },
         Command::SetPeering(false),
         Command::Admit { request, clip_id: "a".into(), content: Some(content), deadline, booking: Some(booking) },

@@ -1,0 +1,34 @@
+//! Finds the frozen layouts that a version has outlived (journal/season.md).
+//!
+//! A whole clip, and one with at most one copy per cell, places only its source pieces. Once it is spread over the
+//! phones, a cell needs every one of them, so no amount of storage short of the whole clip makes it rebuildable.
+
+use rustc_hash::FxHashMap;
+use xorcast_proto::{ContentId, Layout, VenueParameters};
+
+use crate::minimums::{estimate_surviving_pieces, find_rebuild_fraction};
+use crate::{ClipAllocation, ClipForecast, allocate_storage};
+
+/// Lists the versions whose frozen layout has no recovery pieces, and lacks storage to survive the tolerated sharer
+/// loss, although a new layout would survive it.
+pub fn list_obsolete_layouts(
+    parameters: &VenueParameters,
+    clips: &[ClipForecast],
+    frozen_layouts: &[Layout],
+) -> Vec<ContentId> {
+    let has_recovery_pieces = |layout: &Layout| layout.placed_piece_count > layout.source_piece_count;
+    let candidates = frozen_layouts.iter().filter(|layout| !has_recovery_pieces(layout));
+    let candidates: FxHashMap<_, _> = candidates.map(|layout| (layout.content, layout)).collect();
+    if candidates.is_empty() {
+        return Vec::new();
+    }
+    let is_obsolete = |optimum: &&ClipAllocation| {
+        let Some(frozen) = candidates.get(&optimum.layout.content) else { return false };
+        let source_count = f64::from(frozen.source_piece_count);
+        let fraction = optimum.get_mean_piece_count() / source_count;
+        has_recovery_pieces(&optimum.layout)
+            && estimate_surviving_pieces(parameters, &optimum.layout, fraction) >= source_count
+            && find_rebuild_fraction(parameters, frozen) > fraction
+    };
+    allocate_storage(parameters, clips, &[]).clips.iter().filter(is_obsolete).map(|clip| clip.layout.content).collect()
+}
