@@ -23,6 +23,7 @@ mod reopening;
 mod requests;
 mod restoration;
 mod retries;
+mod season;
 mod silent_phones;
 mod stored_format;
 mod suspensions;
