@@ -75,7 +75,7 @@ impl Constraints {
 }
 
 /// Returns the distinct pieces that a cell is expected to have after the tolerated sharer loss.
-pub(crate) fn estimate_surviving_pieces(parameters: &VenueParameters, layout: &Layout, fraction: f64) -> f64 {
+fn estimate_surviving_pieces(parameters: &VenueParameters, layout: &Layout, fraction: f64) -> f64 {
     let (piece_count, phone_count) =
         (fraction * f64::from(layout.source_piece_count), parameters.phones_per_cell.max(1));
     estimate_available_pieces(layout, piece_count, phone_count, 1.0 - get_surviving_share(parameters))

@@ -6,11 +6,11 @@
 use rustc_hash::FxHashMap;
 use xorcast_proto::{ContentId, Layout, VenueParameters};
 
-use crate::minimums::{estimate_surviving_pieces, find_rebuild_fraction};
-use crate::{ClipAllocation, ClipForecast, allocate_storage};
+use crate::minimums::find_rebuild_fraction;
+use crate::{ClipAllocation, ClipForecast, allocate_storage, estimate_available_pieces};
 
 /// Lists the versions whose frozen layout has no recovery pieces, and lacks storage to survive the tolerated sharer
-/// loss, although a new layout would survive it.
+/// loss, although the forecast sharers could rebuild them with a new layout.
 pub fn list_obsolete_layouts(
     parameters: &VenueParameters,
     clips: &[ClipForecast],
@@ -24,11 +24,11 @@ pub fn list_obsolete_layouts(
     }
     let is_obsolete = |optimum: &&ClipAllocation| {
         let Some(frozen) = candidates.get(&optimum.layout.content) else { return false };
-        let source_count = f64::from(frozen.source_piece_count);
-        let fraction = optimum.get_mean_piece_count() / source_count;
+        let (source_count, piece_count) = (f64::from(frozen.source_piece_count), optimum.get_mean_piece_count());
+        let (phone_count, refusal_share) = (parameters.phones_per_cell.max(1), parameters.forecast_refusal_share);
         has_recovery_pieces(&optimum.layout)
-            && estimate_surviving_pieces(parameters, &optimum.layout, fraction) >= source_count
-            && find_rebuild_fraction(parameters, frozen) > fraction
+            && estimate_available_pieces(&optimum.layout, piece_count, phone_count, refusal_share) >= source_count
+            && find_rebuild_fraction(parameters, frozen) > piece_count / source_count
     };
     allocate_storage(parameters, clips, &[]).clips.iter().filter(is_obsolete).map(|clip| clip.layout.content).collect()
 }
