@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use xorcast_api::Publication;
+use xorcast_api::{Overrides, Publication};
 use xorcast_harness::{LocalCluster, NodeId};
 use xorcast_net::{ClusterConfig, ClusterSetup, Connector, MessageReader, MessageWriter, Scope, ServerRole, Token};
 use xorcast_proto::{
@@ -49,7 +49,8 @@ pub fn create_stored_publication(cluster: &LocalCluster, index: usize) -> Public
 
 pub async fn publish_catalog(cluster: &LocalCluster, clip_count: usize) -> Result<()> {
     let publications: Vec<_> = (0..clip_count).map(|index| create_stored_publication(cluster, index)).collect();
-    cluster.operator.api.publish_clips(&publications).await?;
+    // No origin can inspect a placeholder that replaces a clip.
+    cluster.operator.api.clone().with_overrides(Overrides::ALL).publish_clips(&publications).await?;
     cluster.operator.wait_for_allocation().await
 }
 
