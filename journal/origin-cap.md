@@ -96,6 +96,19 @@ Real processes on two cores: four origins with `--link-mbit-s 100` under a cap o
 That run limits the links in the origins, not in the network. In virtual time, 300 random schedules of pauses, restarts, one-way partitions and delays,
 100 of them under a tiny cap, never gave more than 64 shares or a second above the cap.
 
+Simulated served shares in 4 cells, in percent:
+
+| Preset | Seeds | Lease | Shares |
+| --- | --- | --- | --- |
+| `reference`, one origin | 11 to 13 | 85.7, 85.8, 86.1 | 85.7, 85.8, 85.9 |
+| `reference`, two origins | 11 to 13 | Not run | 85.5, 85.7, 85.7 |
+| `unforecast`, one origin | 11 to 13 | 76.2, 79.5, 79.1 | 76.3, 79.8, 79.1 |
+| `crowd`, two origins | 11 to 16 | 21.8 on average | 21.8 on average |
+
+`crowd` ran before admission used the phones' links, and had late requests with both: 75 and 75. Its startup p99 for phones with short round trips was worse with shares in
+five of six seeds, 3.7 s against 2.9 s on average, and 3.1 s with a single origin. The p99 over all phones was worse in three. I did not find the cause. One guess is that a
+phone's attempts at two origins now both get data. Forty `random` schedules with three origins passed, and so did the `demo` preset on real processes with three origins and a crash.
+
 **Mistakes.**
 
 - With round trips of 360 ms, votes expired 15 ms before the next arrived, and no origin served. Letting such origins serve through the gaps failed too: early
