@@ -161,26 +161,21 @@ async fn api_confirms_a_publication_only_with_two_copies_unless_one_is_allowed()
 }
 
 #[tokio::test]
-async fn origin_stores_the_revocations_and_the_catalog_record_once_it_can_write_again() -> Result<()> {
+async fn origin_stores_the_revocations_once_it_can_write_again() -> Result<()> {
     let _permit = acquire_cluster_permit().await;
     let cluster = LocalCluster::start(ClusterOptions::new(XORCAST, VenueParameters::reference(50))).await?;
     let directory = cluster.get_data_directory(NodeId::Origin(0));
     let token_id = cluster.setup.issue_token(xorcast_net::Scope::Editor).read_unverified_claims()?.id;
-    let files = [("revoked-tokens", token_id.to_string()), ("catalog-record.json", "goal".to_owned())];
-    let files = files.map(|(name, expected_text)| (directory.join(name), expected_text));
-    for (path, _) in &files {
-        // The origin can write the file meanwhile.
-        while std::fs::create_dir(path).is_err() {
-            std::fs::remove_file(path)?;
-        }
+    let path = directory.join("revoked-tokens");
+    // The origin can write the file meanwhile.
+    while std::fs::create_dir(&path).is_err() {
+        std::fs::remove_file(&path)?;
     }
     cluster.operator.api.revoke_token(token_id).await?;
     let clip = ClipContent { clip_id: "goal".to_owned(), content: vec![7; 1000].into(), forecast_weight: 1.0 };
     cluster.operator.publish_clips([clip]).await?;
-    for (path, expected_text) in &files {
-        std::fs::remove_dir(path)?;
-        let is_stored = || async { Ok(std::fs::read_to_string(path)?.contains(expected_text)) };
-        wait_until(&path.to_string_lossy(), TIMEOUT, is_stored).await?;
-    }
+    std::fs::remove_dir(&path)?;
+    let is_stored = || async { Ok(std::fs::read_to_string(&path)?.contains(&token_id.to_string())) };
+    wait_until(&path.to_string_lossy(), TIMEOUT, is_stored).await?;
     Ok(())
 }

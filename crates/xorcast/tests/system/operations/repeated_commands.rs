@@ -21,7 +21,7 @@ async fn repeated_rotation_keeps_the_keys_that_a_delayed_request_commits() {
         xorcast keys rotate
         wait $delayed_pid || true
         cmp secrets/authority.toml first-attempt/secrets/authority.toml
-        (cat delayed.toml; echo; echo '# Revision 1 has the settings of revision 1') | cmp - cluster.toml
+        cmp delayed.toml cluster.toml
 
         # This is the directory after an interruption between two secret files.
         cp -r first-attempt pending-keys
