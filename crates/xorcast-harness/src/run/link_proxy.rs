@@ -1,12 +1,13 @@
-//! One phone's modelled link: proxies on loopback that delay its TCP and UDP traffic to the servers, and limit the rate
+//! The phones' modelled links: proxies on loopback that delay their TCP and UDP traffic to the servers, and limit the rate
 //! from the origins. They run in the harness, so the phone's process knows neither value, and needs no privilege.
 
 use std::convert::Infallible;
 use std::io;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::sync::{Arc, Mutex};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, UdpSocket};
 use tokio::sync::watch;
@@ -27,6 +28,8 @@ const MAX_TURN_BYTES: usize = 64 << 10;
 const MAX_BURST: Duration = Duration::from_millis(20);
 /// The port that TCP has assigned can be in use for UDP.
 const MAX_BIND_ATTEMPTS: usize = 64;
+const LISTEN_BACKLOG: u32 = 4096;
+const FIRST_LINK_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 64, 0, 1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Traffic {
@@ -69,56 +72,109 @@ impl Link {
     }
 }
 
-/// Dropping it closes the proxies and their connections.
+type LinkTable = Arc<Mutex<FxHashMap<IpAddr, Arc<Link>>>>;
+
+/// One server address. All phones share its listener, which would otherwise be a third of the harness's open files.
+struct Route {
+    server: SocketAddr,
+    traffic: Traffic,
+    port: u16,
+    /// Keeps `port` free for the phones' UDP sockets.
+    _reservation: UdpSocket,
+}
+
+/// The links of a host's phones. Each phone dials a loopback address of its own. Dropping it closes all connections.
 pub struct LinkProxy {
-    link: Arc<Link>,
+    routes: FxHashMap<Address, Route>,
+    links: LinkTable,
+    is_live: watch::Receiver<bool>,
     tasks: JoinSet<Infallible>,
 }
 
 impl LinkProxy {
-    pub fn new(round_trip: Duration, bytes_per_second: Option<f64>, is_live: watch::Receiver<bool>) -> Self {
-        let link = Arc::new(Link { round_trip, bytes_per_second, free_at: Instant::now().into(), is_live });
-        Self { link, tasks: JoinSet::new() }
+    pub fn new(is_live: watch::Receiver<bool>) -> Self {
+        Self { routes: FxHashMap::default(), links: LinkTable::default(), is_live, tasks: JoinSet::new() }
     }
 
-    /// Returns `config` with the addresses of new proxies instead of those of the replicas and the origins.
-    pub async fn add_proxies(&mut self, mut config: ClusterConfig) -> io::Result<ClusterConfig> {
+    /// Returns `config` with addresses that lead to the replicas and the origins through a new link.
+    pub async fn add_phone(
+        &mut self,
+        mut config: ClusterConfig,
+        round_trip: Duration,
+        bytes_per_second: Option<f64>,
+    ) -> io::Result<ClusterConfig> {
+        let host = self.add_link(round_trip, bytes_per_second);
         config.emulate_control_rtt = false;
         for coordinator in &mut config.coordinators {
-            coordinator.phone_address = self.add_proxy(&coordinator.phone_address, Traffic::Control).await?;
+            coordinator.phone_address = self.add_route(host, &coordinator.phone_address, Traffic::Control).await?;
         }
         for origin in &mut config.origins {
-            origin.fetch_address = self.add_proxy(&origin.fetch_address, Traffic::Fetch).await?;
-            origin.http_address = self.add_proxy(&origin.http_address, Traffic::Fill).await?;
+            origin.fetch_address = self.add_route(host, &origin.fetch_address, Traffic::Fetch).await?;
+            origin.http_address = self.add_route(host, &origin.http_address, Traffic::Fill).await?;
         }
         Ok(config)
     }
 
-    async fn add_proxy(&mut self, server: &Address, traffic: Traffic) -> io::Result<Address> {
+    /// Returns the link's loopback address.
+    fn add_link(&self, round_trip: Duration, bytes_per_second: Option<f64>) -> IpAddr {
+        let link = Link { round_trip, bytes_per_second, free_at: Instant::now().into(), is_live: self.is_live.clone() };
+        let mut links = lock_links(&self.links);
+        let host = Ipv4Addr::from_bits(FIRST_LINK_ADDRESS.to_bits() + links.len() as u32).into();
+        links.insert(host, Arc::new(link));
+        host
+    }
+
+    /// Returns the address at which the link of `host` leads to `server`.
+    async fn add_route(&mut self, host: IpAddr, server: &Address, traffic: Traffic) -> io::Result<Address> {
+        if !self.routes.contains_key(server) {
+            let route = self.open_route(server, traffic).await?;
+            self.routes.insert(server.clone(), route);
+        }
+        let &Route { server, traffic, port, .. } = &self.routes[server];
+        if traffic == Traffic::Control {
+            let delay = lock_links(&self.links)[&host].round_trip / 2;
+            self.tasks.spawn(relay_datagrams(UdpSocket::bind((host, port)).await?, server, delay));
+        }
+        Ok(SocketAddr::new(host, port).into())
+    }
+
+    async fn open_route(&mut self, server: &Address, traffic: Traffic) -> io::Result<Route> {
         let servers = tokio::net::lookup_host((server.host.as_str(), server.port)).await?;
         let server = servers.min_by_key(SocketAddr::is_ipv6).ok_or(io::ErrorKind::AddrNotAvailable)?;
         for _ in 0..MAX_BIND_ATTEMPTS {
-            let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
-            let address = listener.local_addr()?;
-            if traffic == Traffic::Control {
-                match UdpSocket::bind(address).await {
-                    Err(error) if error.kind() == io::ErrorKind::AddrInUse => continue,
-                    socket => self.tasks.spawn(relay_datagrams(socket?, server, self.link.round_trip / 2)),
-                };
-            }
-            self.tasks.spawn(relay_connections(listener, server, traffic, self.link.clone()));
-            return Ok(address.into());
+            let socket = TcpSocket::new_v4()?;
+            #[cfg(target_os = "linux")]
+            socket.bind_device(Some(b"lo"))?;
+            socket.bind((Ipv4Addr::UNSPECIFIED, 0).into())?;
+            let port = socket.local_addr()?.port();
+            let reservation = match UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).await {
+                Err(error) if error.kind() == io::ErrorKind::AddrInUse => continue,
+                result => result?,
+            };
+            self.tasks.spawn(relay_connections(socket.listen(LISTEN_BACKLOG)?, server, traffic, self.links.clone()));
+            return Ok(Route { server, traffic, port, _reservation: reservation });
         }
         Err(io::ErrorKind::AddrInUse.into())
     }
 }
 
-async fn relay_connections(listener: TcpListener, server: SocketAddr, traffic: Traffic, link: Arc<Link>) -> Infallible {
+fn lock_links(links: &LinkTable) -> MutexGuard<'_, FxHashMap<IpAddr, Arc<Link>>> {
+    links.lock().expect("no holder of the links panics")
+}
+
+async fn relay_connections(
+    listener: TcpListener,
+    server: SocketAddr,
+    traffic: Traffic,
+    links: LinkTable,
+) -> Infallible {
     let mut connections = JoinSet::new();
     loop {
         let (phone, _) = accept_connection(&listener).await;
         while connections.try_join_next().is_some() {}
-        connections.spawn(relay_connection(phone, server, traffic, link.clone()));
+        if let Some(link) = phone.local_addr().ok().and_then(|address| lock_links(&links).get(&address.ip()).cloned()) {
+            connections.spawn(relay_connection(phone, server, traffic, link));
+        }
     }
 }
 
@@ -172,6 +228,8 @@ async fn relay_datagrams(phone_socket: UdpSocket, server: SocketAddr, delay: Dur
 }
 
 async fn try_relay_datagrams(socket: UdpSocket, server: SocketAddr, delay: Duration) -> io::Result<Infallible> {
+    // Most phones send datagrams to one replica only.
+    socket.peek_sender().await?;
     let server_socket = match server {
         SocketAddr::V4(_) if server.ip().is_loopback() => UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).await?,
         SocketAddr::V4(_) => UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).await?,
@@ -208,11 +266,11 @@ mod tests {
     #[tokio::test]
     async fn connections_share_the_rate_and_stop_a_faster_origin() {
         let (_sender, is_live) = watch::channel(true);
-        let (mut proxy, listener) =
-            (LinkProxy::new(ROUND_TRIP, Some(100e3), is_live), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let (mut proxy, listener) = (LinkProxy::new(is_live), TcpListener::bind("127.0.0.1:0").await.unwrap());
         let (server, started_at) = (listener.local_addr().unwrap().into(), Instant::now());
-        let mut connect = async |traffic| {
-            let phone = proxy.add_proxy(&server, traffic).await.unwrap().connect().await.unwrap();
+        let host = proxy.add_link(ROUND_TRIP, Some(100e3));
+        let mut connect = async || {
+            let phone = proxy.add_route(host, &server, Traffic::Fetch).await.unwrap().connect().await.unwrap();
             (phone, accept_connection(&listener).await.0)
         };
         let transfer_bytes = async |(mut phone, mut origin): (TcpStream, TcpStream)| {
@@ -222,18 +280,19 @@ mod tests {
                 result = phone.read_exact(&mut received) => assert_eq!(received[..result.unwrap()], sent[..30_000]),
             }
         };
-        let (fetch, fill) = (connect(Traffic::Fetch).await, connect(Traffic::Fill).await);
-        tokio::join!(transfer_bytes(fetch), transfer_bytes(fill));
+        let (first, second) = (connect().await, connect().await);
+        tokio::join!(transfer_bytes(first), transfer_bytes(second));
         let least_duration = ROUND_TRIP * 5 / 2 + Duration::from_millis(600) - MAX_BURST;
         assert!(started_at.elapsed() >= least_duration, "{:?}", started_at.elapsed());
     }
 
     #[tokio::test]
     async fn datagrams_take_the_round_trip() {
-        let mut proxy = LinkProxy::new(ROUND_TRIP, Some(1.0), watch::channel(false).1);
+        let mut proxy = LinkProxy::new(watch::channel(false).1);
+        let host = proxy.add_link(ROUND_TRIP, Some(1.0));
         let (phone, replica) =
             (UdpSocket::bind("127.0.0.1:0").await.unwrap(), UdpSocket::bind("127.0.0.1:0").await.unwrap());
-        let address = proxy.add_proxy(&replica.local_addr().unwrap().into(), Traffic::Control).await.unwrap();
+        let address = proxy.add_route(host, &replica.local_addr().unwrap().into(), Traffic::Control).await.unwrap();
         let (started_at, mut buffer) = (Instant::now(), [0; 8]);
         phone.send_to(b"report", address.to_string()).await.unwrap();
         let (byte_count, sender) = replica.recv_from(&mut buffer).await.unwrap();

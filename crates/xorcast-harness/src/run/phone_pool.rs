@@ -9,6 +9,7 @@ use xorcast_workload::Workload;
 
 use super::clock::MatchClock;
 use super::host_assignment::HostAssignment;
+use super::link_proxy::LinkProxy;
 use super::observations::{Observations, SharedObservations};
 use super::phone_replay::{PhoneReplay, ReplayContext};
 use crate::PhoneLauncher;
@@ -42,7 +43,7 @@ impl PhonePool {
             launcher,
             fill_permits,
             clock,
-            is_live: self.is_live.subscribe(),
+            link_proxy: LinkProxy::new(self.is_live.subscribe()).into(),
             tolerates_exits: self.tolerates_exits,
         });
         for (&phone_index, event_indexes) in &assignment.phones {

@@ -30,8 +30,7 @@ pub struct ReplayContext {
     pub fill_permits: Semaphore,
     /// Set when placement has ended.
     pub clock: watch::Receiver<Option<MatchClock>>,
-    /// Set together with `clock`.
-    pub is_live: watch::Receiver<bool>,
+    pub link_proxy: tokio::sync::Mutex<LinkProxy>,
     /// See [`super::RunOptions::tolerates_exits`].
     pub tolerates_exits: bool,
 }
@@ -82,7 +81,7 @@ impl PhoneReplay {
     pub async fn run(mut self, event_indexes: Vec<usize>) -> Result<()> {
         let context = self.context.clone();
         let permit = context.fill_permits.acquire().await?;
-        let _link_proxy = self.start_link_proxy().await.context("cannot start the proxies of a phone's link")?;
+        self.add_link().await.context("cannot start the proxies of a phone's link")?;
         match self.start_process().await {
             Ok(process) => self.process = Some(process),
             Err(error) => self.record_exit(error)?,
@@ -116,19 +115,18 @@ impl PhoneReplay {
         self.observe_during(std::future::pending()).await
     }
 
-    /// If the phone has a link of its own, gives it a configuration that leads through the returned proxies.
-    async fn start_link_proxy(&mut self) -> Result<Option<LinkProxy>> {
-        let ReplayContext { workload, is_live, .. } = &*self.context;
+    /// If the phone has a link of its own, gives it a configuration that leads through the proxies.
+    async fn add_link(&mut self) -> Result<()> {
+        let ReplayContext { workload, link_proxy, .. } = &*self.context;
         let phone = &workload.phones[self.phone_index];
         if !phone.has_link() {
-            return Ok(None);
+            return Ok(());
         }
         let round_trip = Duration::from_secs_f64(workload.get_round_trip_s(self.phone_index));
-        let mut proxy = LinkProxy::new(round_trip, phone.link_mbit_s.map(to_bytes_per_second), is_live.clone());
-        let config = proxy.add_proxies(ClusterConfig::load(&self.config_path)?).await?;
+        let (config, rate) = (ClusterConfig::load(&self.config_path)?, phone.link_mbit_s.map(to_bytes_per_second));
+        let config = link_proxy.lock().await.add_phone(config, round_trip, rate).await?;
         self.config_path.set_file_name(format!("phone-{}.toml", phone.id));
-        config.save(&self.config_path)?;
-        Ok(Some(proxy))
+        Ok(config.save(&self.config_path)?)
     }
 
     async fn start_process(&self) -> Result<PhoneProcess> {
