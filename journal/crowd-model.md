@@ -12,6 +12,7 @@ more round trip, where the simulator served all. No tuning had ever met either.
   That leaves the controls about 0.12 s per first fetch in favor.
 - **Real runs** relay TCP and UDP through proxies in the harness. `tc` needs privileges. Shaping inside the phone's process would be cheaper, but the product would hold the values that it must measure.
   The proxies limit the segment size to 1,448 bytes, so that loopback's 64 kB do not inflate the origin's send buffer.
+  A listener for each phone and server made 1,000 phones need 27,000 open files. Each phone now dials a loopback address of its own at shared listeners, which needs 17,000.
 - **Suspensions** are the generator's last stage, with their own random stream, so the controls have the same requests, phones and sharers.
 
 ## The baseline
