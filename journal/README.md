@@ -15,12 +15,11 @@ The testers' scripts that these files mention are not in the repository.
 - [A phone's own fill makes its accepted request late](bugs/own-fill-delays-request.md)
 - [Poster reads make an accepted request late](bugs/posters-delay-accepted-request.md)
 - [Relays with slow transmitters make requests late](bugs/relay-with-slow-radio.md)
-- [Relays that reach no origin make requests late](bugs/relay-without-origin.md)
 - [Slow and damaged storage can still be accepted as a cache hit](bugs/slow-cache-check-without-readmission.md)
-- [A slow phone receives up to two copies of its clip, and is late](bugs/slow-downlink-gets-duplicates.md)
 - [Phones that resume reading together get their buffered data above the cap](bugs/stalled-readers-exceed-cap.md)
 - [Requests are late when stalls coincide with a sharer loss at its limit](bugs/stalls-with-tolerated-sharer-loss.md)
 - [The planner kept ordering a clip's only holder, whose frames reached nobody](bugs/unheard-sender-keeps-orders.md)
+- [A phone without a radio is accepted before its link is measured](bugs/unmeasured-link-without-radio.md)
 - [A cache that is not verified within 2.8 s counts as intact](bugs/unverified-cache-counts-as-intact.md)
 
 ## Limits
@@ -286,6 +285,7 @@ The manual states these, and their tests keep their assertions.
 - [`restore` refused the directory of a replica that had advised it](bugs/refused-start-blocks-restore.md)
 - [A revoked phone answered `HEAD` with a retry time](bugs/rejected-phone-head.md)
 - [A takedown of an unknown clip gave unrelated publications a 503](bugs/rejected-write-conflicts.md)
+- [Relays that reach no origin make requests late](bugs/relay-without-origin.md)
 - [After the removal of their commit counters, abandoned directories displaced a restore](bugs/removed-counter-revives-directory.md)
 - [A phone that restarted during a second key rotation used a retired token](bugs/renewed-token-ignored.md)
 - [The URL of a completed request served an older, damaged copy](bugs/repaired-clip-serves-damaged-copy.md)
@@ -386,6 +386,7 @@ The manual states these, and their tests keep their assertions.
 - [An error text without a line break replaced an AVI clip](bugs/single-line-replaces-unread-video.md)
 - [A restarted replica did not retake a lightly loaded cell](bugs/single-requests-cause-no-retake.md)
 - [Cache hits on slow disks took unreserved capacity, so other phones were late](bugs/slow-cache-hits-take-unbooked-capacity.md)
+- [A slow phone receives up to two copies of its clip, and is late](bugs/slow-downlink-gets-duplicates.md)
 - [A replica sheds originals for 10 s after a CPU shortage](bugs/slow-end-of-shedding.md)
 - [The planner granted a slow phone the same pieces again](bugs/slow-link-repeated-grants.md)
 - [An origin with slow links to the other servers kept the cap lease from a healthy one](bugs/slow-origin-keeps-lease.md)
