@@ -6,7 +6,6 @@ The testers' scripts that these files mention are not in the repository.
 
 ## Open
 
-- [A changing crowd reduces the redundancy of a cell](bugs/crowd-turnover-unbalances-placement.md)
 - [The playlist of an MPEG-TS clip from an earlier release is partly an estimate during the download](bugs/earlier-transport-stream-estimate.md)
 - [Requests that are accepted during the fill in `placement` can be late](bugs/fills-delay-accepted-requests.md)
 - [Fills that began in `placement` stay outside the cap after `phase live`](bugs/free-fills-outlast-kickoff.md)
@@ -16,6 +15,7 @@ The testers' scripts that these files mention are not in the repository.
 - [Poster reads make an accepted request late](bugs/posters-delay-accepted-request.md)
 - [Relays with slow transmitters make requests late](bugs/relay-with-slow-radio.md)
 - [Slow and damaged storage can still be accepted as a cache hit](bugs/slow-cache-check-without-readmission.md)
+- [With a small quota, a season ends with fewer rebuildable clips than a fresh venue has](bugs/small-quota-season-loses-coverage.md)
 - [Phones that resume reading together get their buffered data above the cap](bugs/stalled-readers-exceed-cap.md)
 - [Requests are late when stalls coincide with a sharer loss at its limit](bugs/stalls-with-tolerated-sharer-loss.md)
 - [The planner kept ordering a clip's only holder, whose frames reached nobody](bugs/unheard-sender-keeps-orders.md)
@@ -76,6 +76,7 @@ The manual states these, and their tests keep their assertions.
 - [The console dropped errors of invalid commands although its parent read](bugs/console-drops-errors.md)
 - [An MP4 file with cover art started only when its download ended](bugs/cover-art-start.md)
 - [A cluster.toml with CRLF line endings counts as having another authority](bugs/crlf-configuration-refused.md)
+- [A changing crowd reduces the redundancy of a cell](bugs/crowd-turnover-unbalances-placement.md)
 - [A CSV row changed another clip than that of its exact ID](bugs/csv-exact-id.md)
 - [Commands disagreed about the IDs of one CSV file](bugs/csv-id-spellings.md)
 - [With mixed decimal marks, a weight of 4,000 became 4](bugs/csv-mixed-decimal-marks.md)

@@ -41,6 +41,8 @@ IDs, which must never mean another clip. Two first publications of different spe
 - Two tests of streams replace a clip while its only origin is paused, and failed with a 503. Falling back to the types that the client states would let an outage change an answer, so
   the replacement waits. Only one with both overrides commits at once, and those tests now send them.
 
+Two reproductions shorten a clip on purpose: one with an MPEG-TS recut, and the load generator with random files of random sizes. Their adapted copies add `--allow-shorter`, and nothing else.
+
 ## What remains
 
 - A cut file that is not shorter than the current version, such as a preallocated copy of an unchecked format, gets only a warning.

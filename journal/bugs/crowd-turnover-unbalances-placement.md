@@ -1,6 +1,8 @@
 # A changing crowd reduces the redundancy of a cell
 
-State: open
+State: fixed
+
+**Fix.** A new phone takes the lowest role whose phones missed the last match ([role reuse](../role-reuse.md)). The test below now passes. The rest of this file describes release 0.4.0.
 
 An independent model tester (operator) replaced 12 of a cell's 40 phones after each match, on real processes. From the fifth match on, 3 or 4 of 20 clips were rebuildable at the tolerated refusals; with the same crowd, all 20.
 The cell stored about 5.3 copies of the catalog. Refusals and the origin's load were not measured.
