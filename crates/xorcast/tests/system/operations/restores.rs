@@ -42,7 +42,7 @@ async fn repeated_restore_reuses_no_identifier_and_phones_follow_the_catalog() {
             (( round == 0 )) || { restore_cluster $round venue.backup --accept-data-loss; confirm_restore placement; }
             mkdir clips-$round
             for name in lineup preview-{1..9}; do head -c 2000 /dev/urandom > clips-$round/$name.bin; done
-            xorcast clip publish clips-$round --json > published-$round.json
+            xorcast clip publish clips-$round --allow-shorter --json > published-$round.json
             wait_for_listing interview lineup preview-{1..9}
             xorcast clip take-down interview preview-{2..9}
             wait_for_listing lineup preview-1
