@@ -338,7 +338,7 @@ async fn wrong_clocks_are_named_and_corrected_ones_recover() {
         echo 0 | tee replica-0.offset > origin.offset
         wait_for_replica 0
         wait_until '! xorcast status | grep "Problem: The clock"'
-        wait_for_status '^0 +1 +1 '
+        xorcast phase closed; wait_for_status '^0 +1 +1 '; xorcast phase live
         publish_clip save --allow-single-copy
         watch_clip save --retry 20
 
