@@ -84,8 +84,7 @@ async fn restored_cluster_revives_no_access_and_reuses_no_revision() {
         xorcast token revoke --file forgotten.token --token-file recovery.token
         xorcast clip take-down foul --token-file recovery.token
         xorcast phase live --token-file recovery.token
-        expect_error 'has been revoked' xorcast status --token-file forgotten.token
-        wait_until "xorcast status --token-file remembered.token 2>&1 | grep 'has been revoked'"
+        for name in remembered forgotten; do expect_error 'has been revoked' xorcast status --token-file $name.token; done
         watch_clip goal --retry 20
         if watch_clip foul; then false; fi
 
