@@ -218,8 +218,14 @@ impl Coordinator {
                 result = &mut self.supervisor => result.map_err(io::Error::from)??,
                 () = &mut shutdown => Stop::Exit,
             };
-            self.hand_over().await;
-            let Stop::Restart { clock_step_s } = stop else { return Ok(()) };
+            if !matches!(stop, Stop::Recover) {
+                self.hand_over().await;
+            }
+            let clock_step_s = match stop {
+                Stop::Restart { clock_step_s } => clock_step_s,
+                Stop::Recover => 0.0,
+                Stop::Exit => return Ok(()),
+            };
             let options =
                 CoordinatorOptions { config: (*self.context.get_latest_config()).clone(), ..self.options.clone() };
             drop(self);

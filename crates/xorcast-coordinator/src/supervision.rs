@@ -25,7 +25,11 @@ const HANDOVER_DELAY: Duration = Duration::from_millis(700);
 const ANNOUNCEMENT_DURATION: Duration = Duration::from_secs(3);
 
 pub enum Stop {
-    Restart { clock_step_s: f64 },
+    Restart {
+        clock_step_s: f64,
+    },
+    /// The replica's state can be of an abandoned or a conflicting history, so it must not serve during a handover.
+    Recover,
     Exit,
 }
 
@@ -36,7 +40,7 @@ pub async fn supervise_replica(context: Arc<Context>, data_directory: PathBuf) -
         never = raise_command_level(&context) => match never {},
         result = follow_configs(&context, data_directory) => result.map(|()| Stop::Exit),
         result = apply_configs(&context) => result.map(|()| Stop::Restart { clock_step_s: 0.0 }),
-        () = context.raft.restart_signal.notified() => Ok(Stop::Restart { clock_step_s: 0.0 }),
+        () = context.raft.restart_signal.notified() => Ok(Stop::Recover),
         clock_step_s = check_clock(&context) => Ok(Stop::Restart { clock_step_s }),
     }
 }

@@ -10,6 +10,7 @@ use xorcast_control::Command;
 use xorcast_csv::{CsvError, CsvReader, normalize_id};
 use xorcast_proto::CellId;
 
+use super::archive::collect_revocations;
 use super::audit::AuditEntry;
 use super::committer::Committer;
 use super::error::HttpError;
@@ -25,6 +26,7 @@ pub async fn set_phase(State(context): ContextState, committer: Committer, Json(
         (state.get_phase(), state.get_unconfirmed_restore_time())
     };
     if restored_at.is_some() {
+        collect_revocations(&context).await?;
         committer.audit_entry.describe_request(format!("confirm the restore and set the phase to {}", phase.as_str()));
     }
     // The placement makes phones evict pieces, and lets fills take the origins' capacity.

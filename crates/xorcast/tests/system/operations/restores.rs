@@ -159,3 +159,23 @@ async fn running_phone_reports_again_after_a_rollback_that_loses_only_its_record
     )
     .await;
 }
+
+#[tokio::test]
+async fn connected_phone_serves_no_clip_after_an_archive_has_shown_a_rollback() {
+    run_restore_script(
+        r#"
+        publish_clip foul; xorcast token issue phone --phone-id 1 > phone.token; check_catalogs foul
+        kill_replicas 0 1 2
+        for index in 0 1 2; do cp -r $(get_directory $index) earlier-$index; done
+        stop_origins 0; start_replicas 0 1 2
+        xorcast clip take-down foul; wait_for_status 'Archive lag: .* 0 log entries at origin 1'
+        kill_replicas 0 1 2; stop_origins 1
+        roll_back_disk_images; start_server origin-0; start_replicas 0 1 2
+        start_phone --config hosts/app/cluster.toml; wait_for_listing foul; watch_clip foul --retry 20
+        start_server origin-1
+        wait_for_status 'Remedy: .*xorcast restore'
+        expect_error 503 watch_clip foul; expect_error 503 watch_clip foul --head
+        "#,
+    )
+    .await;
+}
