@@ -222,12 +222,6 @@ fn stored_stress_failures_pass() {
     directories.par_iter().for_each(|directory| {
         let workload = Workload::load(directory, &[], DEFAULT_SCALE).unwrap();
         let is_overloaded = OVERLOADED_STRESS_NAMES.iter().any(|name| directory.ends_with(name));
-        if directory.ends_with("two-stalls-801287") {
-            // Its share has a standard deviation of 2 points, and its mean is about that far above the floor.
-            let reports = assert_promises_and_share(&workload, Scheme::Coded, 8, 0.25, directory);
-            let served_share = compute_mean(&reports, |report| report.figures.served_share);
-            return assert!(served_share > 0.4, "{directory:?}: served {served_share}; expected more than 0.4");
-        }
         assert_promises_and_share(&workload, Scheme::Coded, 1, if is_overloaded { 0.25 } else { 0.4 }, directory);
     });
 }
