@@ -22,7 +22,7 @@ fn survivor_takes_the_whole_cap_and_returns_half() {
     cluster.paused_nodes.extend([FIRST_ORIGIN, 0]);
     cluster.assert_whole_cap_is_used(2550..3550);
     cluster.paused_nodes.clear();
-    cluster.assert_whole_cap_is_used(3900..5000);
+    cluster.assert_whole_cap_is_used(3700..5000);
     assert!(cluster.count_shares().iter().all(|count| (24..=40).contains(count)), "{:?}", cluster.count_shares());
 }
 

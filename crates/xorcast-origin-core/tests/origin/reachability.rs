@@ -173,3 +173,60 @@ fn phone_that_reaches_only_one_origin_takes_little_of_the_cap_from_the_other() {
         assert!(sent_bytes > 9 * CAP_BYTES_PER_SECOND, "{sent_bytes} bytes in 10 s with a pause of {pause_ms} ms");
     }
 }
+
+#[test]
+fn busy_origins_serve_phones_that_reach_only_one() {
+    for (cut_nodes, delay_ms, limit_ms) in [(vec![], 0, 2500), (vec![FIRST_ORIGIN + 1], 0, 2500), (vec![], 110, 7500)] {
+        let mut venue = Venue::new(2, 1);
+        venue.cluster.backlogs.fill(Some(Priority::Rescue));
+        venue.cluster.node_delays_ms.extend([FIRST_ORIGIN, FIRST_ORIGIN + 1].map(|node| (node, delay_ms)));
+        venue.add_phone(0b01, 0, Duration::from_millis(300));
+        venue.add_phone(0b10, 0, Duration::from_millis(300));
+        venue.cluster.cut_origin_from(0, cut_nodes);
+        venue.assert_latency(35_000, limit_ms);
+    }
+}
+
+#[test]
+fn slow_origin_serves_if_no_other_can() {
+    for is_other_paused in [false, true] {
+        let mut venue = Venue::new(2, 1);
+        venue.add_phone(0b01, 0, Duration::from_millis(300));
+        venue.cluster.node_delays_ms.insert(FIRST_ORIGIN, 120);
+        venue.cluster.paused_nodes.extend(is_other_paused.then_some(FIRST_ORIGIN + 1));
+        venue.assert_latency(30_000, 2500);
+    }
+}
+
+/// `Cluster::run_until` asserts that the origins hold at most `SHARE_COUNT` shares.
+#[test]
+fn random_faults_and_backlogs_never_exceed_the_cap_and_every_phone_recovers() {
+    for seed in 0..100 {
+        println!("seed {seed}");
+        let (origin_count, mut rng) = (2 + (seed % 2) as usize, fastrand::Rng::with_seed(seed));
+        let mut venue = Venue::new(origin_count as u8, seed);
+        (0..origin_count)
+            .for_each(|origin| venue.add_phone(1 << origin, origin, Duration::from_millis(rng.u64(50..900))));
+        for elapsed_ms in (1100..20_000).step_by(100) {
+            venue.run_until(elapsed_ms);
+            let [node, other_node] = [(); 2].map(|()| rng.usize(..FIRST_ORIGIN + origin_count));
+            let cluster = &mut venue.cluster;
+            match rng.u8(..16) {
+                0 => _ = cluster.paused_nodes.insert(node),
+                1 | 2 => cluster.paused_nodes.clear(),
+                3 => cluster.restart_node(node),
+                4 | 5 => cluster.cut_links.retain(|_| rng.bool()),
+                6 => cluster.max_delay_ms = rng.choice([1, 20, 200, 600]).unwrap(),
+                7 => cluster.backlogs.fill(rng.bool().then_some(Priority::Rescue)),
+                8..12 => _ = cluster.cut_links.insert((node, other_node)),
+                _ => {}
+            }
+        }
+        let cluster = &mut venue.cluster;
+        (cluster.paused_nodes, cluster.cut_links, cluster.max_delay_ms) = (Default::default(), Default::default(), 2);
+        cluster.backlogs.fill(None);
+        venue.run_until(22_000);
+        venue.reset_latencies();
+        venue.assert_latency(28_000, 2500);
+    }
+}
