@@ -206,6 +206,24 @@ fn replacing_every_tenth_clip_downloads_at_most_a_fifth_of_the_quota() {
     }
 }
 
+/// Phones refill their caches between the two revisions.
+#[test]
+fn takedown_and_later_publication_of_every_tenth_clip_download_at_most_a_fifth_of_the_quota() {
+    let (parameters, mut clips, original) = build_reference(Scheme::Coded);
+    clips.retain(|clip| clip.content.0 % 10 != 5);
+    let reduced = allocate_storage(&parameters, &clips, &list_layouts(&original));
+    clips.extend((0..60).map(|index| build_clip(1000 + 10 * index, 5 + 10 * index)));
+    let replaced = allocate_storage(&parameters, &clips, &list_layouts(&reduced));
+    for (role, percent) in (0..).zip([100, 100, 30, 200]) {
+        let quota_bytes = parameters.typical_quota_bytes * percent / 100;
+        let download_bytes = count_download_bytes(&original, &reduced, role, quota_bytes)
+            + count_download_bytes(&reduced, &replaced, role, quota_bytes);
+        assert!(download_bytes <= quota_bytes / 5, "{download_bytes} of {quota_bytes} bytes");
+    }
+    let last_added = find_clip(&replaced, 1590);
+    assert!(last_added.estimate_available_pieces(1000, 0.3) >= last_added.layout.source_piece_count.into());
+}
+
 #[test]
 fn changed_forecast_keeps_layouts_and_as_many_rebuildable_clips_as_a_first_allocation() {
     let (parameters, mut clips, before) = build_reference(Scheme::Coded);
@@ -299,10 +317,8 @@ fn top_up_of_the_origin_scheme_stays_under_the_origin_cap() {
     let (parameters, mut clips, before) = build_reference(Scheme::Origin);
     clips.push(build_clip(700, 3));
     let after = compute_top_up(&parameters, &clips, &before);
-    // During a match, a full phone downloads only the new clip.
-    let entries = (0..100).flat_map(|role| after.build_assignment(Role(role), parameters.typical_quota_bytes));
-    let new_entries = entries.filter(|entry| entry.layout.content == ContentId(700));
-    let sample_bytes: u64 = new_entries.map(|entry| count_entry_bytes(after.piece_bytes, entry.piece_count)).sum();
+    let sample_bytes: u64 =
+        (0..100).map(|role| count_download_bytes(&before, &after, role, parameters.typical_quota_bytes)).sum();
     let duration_s = sample_bytes as f64 * 400.0 / to_bytes_per_second(parameters.origin_mbit_s);
     assert!((0.9..=1.02).contains(&(duration_s / TOP_UP_DURATION_S)), "{duration_s} s");
 }
