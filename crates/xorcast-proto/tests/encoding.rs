@@ -220,7 +220,30 @@ fn malformed_frames_name_the_cause() {
     assert_eq!(FrameHeader::parse(&[0x11, 0, 0, 0, 0, 0xff, 0xff, 0x04]), Err(FrameError::MalformedHeader));
 }
 
+fn assert_round_trip<T: EncodeCbor + DecodeCbor + PartialEq + Debug>(bytes: &[u8]) {
+    if let Ok(Some(message)) = decode_cbor::<T>(bytes) {
+        assert_eq!(decode_cbor(&encode_cbor(&message)).unwrap(), Some(message));
+    }
+}
+
 proptest! {
+    /// Most bytes are small integers, the headers of short arrays and strings, Booleans or null.
+    #[test]
+    fn arbitrary_message_is_rejected_or_survives_a_round_trip(
+        fields in vec(prop_oneof![4 => 0u8..14, 2 => 0x80u8..0x86, 1 => 0x40u8..0x44, 1 => 0x60u8..0x64, 1 => 0xf4u8..0xf7, 1 => any::<u8>()], 200),
+        field_count in 0u8..8,
+    ) {
+        for kind in 0u8..48 {
+            let bytes = [&[0x82], &encode_cbor(&kind)[..], &[0x80 + field_count], &fields].concat();
+            for input in (0..bytes.len()).map(|length| &bytes[..length]) {
+                assert_round_trip::<PhoneMessage>(input);
+                assert_round_trip::<CoordinatorMessage>(input);
+                assert_round_trip::<OriginRequest>(input);
+                assert_round_trip::<OriginResponse>(input);
+            }
+        }
+    }
+
     #[test]
     fn every_header_fits_a_frame_with_the_largest_symbol(round: u16, stripe: u16, terms in vec(any::<(u32, u16)>(), 1..=MAX_TERMS)) {
         let terms = terms.into_iter().map(|(content, piece)| Term { content: ContentId(content), piece }).collect();
@@ -238,8 +261,6 @@ proptest! {
         bytes.push(9);
         let index = index % bytes.len();
         bytes[index] = byte;
-        if let Ok(Some(message)) = decode_cbor::<PhoneMessage>(&bytes) {
-            prop_assert_eq!(decode_cbor(&encode_cbor(&message)).unwrap(), Some(message));
-        }
+        assert_round_trip::<PhoneMessage>(&bytes);
     }
 }
