@@ -712,14 +712,26 @@ fn reporter_reverts_a_late_move_back_with_one_request() {
     }
 }
 
-/// See journal/bugs/move-back-strands-phones.md.
-#[test]
-fn reporter_keeps_a_planner_when_another_phone_does_not_reach_the_standby() {
-    let mut cluster = start_match(take_over_for_one_phone());
+/// Closes the connection of phone 1 to replica 1. Returns the planners of cell 0 after a request of phone 0.
+fn request_after_disconnection(mut cluster: Cluster) -> Vec<usize> {
     let session = cluster.nodes[1].sessions.remove(&1).unwrap();
     cluster.close_session(session, 1);
     cluster.advance_ms(10_000);
-    assert_ne!(request_and_report(&mut cluster), [0]);
+    request_and_report(&mut cluster)
+}
+
+/// See journal/bugs/move-back-strands-phones.md.
+#[test]
+fn reporter_keeps_a_planner_when_another_phone_does_not_reach_the_standby() {
+    assert_ne!(request_after_disconnection(start_match(take_over_for_one_phone())), [0]);
+}
+
+/// See journal/bugs/move-back-strands-phones.md.
+#[test]
+#[should_panic(expected = "known bug: another phone counts in place of the reporter")]
+fn reporter_keeps_a_planner_outside_a_match_when_another_phone_does_not_reach_the_standby() {
+    let planners = request_after_disconnection(take_over_for_one_phone());
+    assert_ne!(planners, [0], "known bug: another phone counts in place of the reporter");
 }
 
 /// Restarts replica 0, to which phone 0 does not connect. Returns the planners of cell 0 after that phone's request.
@@ -743,4 +755,12 @@ fn request_of_one_phone_reverts_a_move_back_to_a_restarted_replica() {
 fn reporter_keeps_a_planner_when_the_preferred_replica_restarts_after_the_takeover() {
     let planners = request_after_restart(start_match(take_over_for_one_phone()));
     assert_eq!(planners, [1]);
+}
+
+/// See journal/bugs/move-back-strands-phones.md.
+#[test]
+#[should_panic(expected = "known bug: a restarted replica takes the cell from its reporter")]
+fn reporter_keeps_a_planner_outside_a_match_when_the_preferred_replica_restarts_after_the_takeover() {
+    let planners = request_after_restart(take_over_for_one_phone());
+    assert_eq!(planners, [1], "known bug: a restarted replica takes the cell from its reporter");
 }
