@@ -7,10 +7,14 @@ mod attendance;
 mod blocked_replica;
 mod histories;
 #[cfg(target_os = "linux")]
+mod lost_changes;
+#[cfg(target_os = "linux")]
 mod moves;
 mod peering;
 mod renewal;
 mod repeated_commands;
+#[cfg(target_os = "linux")]
+mod restore_sequences;
 mod restores;
 mod safe_changes;
 #[cfg(target_os = "linux")]

@@ -139,6 +139,36 @@ async fn radio_follows_revocations_and_restarts_after_every_replica_has_moved() 
     .await;
 }
 
+/// A preloaded library fails one process's connections to `$BLOCKED_PORT`, whatever its configuration says.
+#[tokio::test]
+async fn change_outside_a_match_takes_effect_although_an_origin_cannot_reach_the_other() {
+    run_cluster_script(
+        r#"
+        cat > block.c << 'END'
+#include <errno.h>
+#include <netinet/in.h>
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int connect(int socket, const struct sockaddr *address, socklen_t length) {
+    if (address->sa_family != AF_INET || ntohs(((struct sockaddr_in *)address)->sin_port) != atoi(getenv("BLOCKED_PORT")))
+        return syscall(SYS_connect, socket, address, length);
+    errno = EHOSTUNREACH;
+    return -1;
+}
+END
+        cc -shared -fPIC -o block.so block.c
+        start_hosts
+        stop_process ${pids[origin-0]}
+        LD_PRELOAD=$PWD/block.so BLOCKED_PORT=${origin_urls[1]##*:} start_server origin-0
+        wait_until "call_api ${origin_urls[0]}/readyz"; wait_for_servers
+        xorcast phase closed
+        xorcast config set origin_mbit_s=500 --timeout 60s
+        "#,
+    )
+    .await;
+}
+
 #[tokio::test]
 async fn origin_that_reaches_no_replica_takes_a_change_from_the_other_origin() {
     run_cluster_script(

@@ -8,8 +8,8 @@ const FUNCTIONS: &str = r#"
     wait_for_archives() { wait_for_status 'Archive lag: +0 log entries at origin 0, 0 log entries at origin 1'; }
     archive_options='--archive 0=hosts/origin-0/origin-0 --archive 1=hosts/origin-1/origin-1'
     move_server() {
-        xorcast config move ${1/coordinator/replica} $2 127.0.0.2
-        [[ $1 != coordinator ]] || replica_hosts[$2]=127.0.0.2
+        xorcast config move ${1/coordinator/replica} $2 ${3:-127.0.0.2}
+        [[ $1 != coordinator ]] || replica_hosts[$2]=${3:-127.0.0.2}
         wait ${pids[$1-$2]}; install_files $1-$2; start_server $1-$2; wait_for_servers
     }
     # As after a reboot on earlier disk images, the inodes are unchanged, and no commit counter has the directories' paths.
