@@ -102,6 +102,35 @@ A seventh read those up to a074a5b, and found no weaker limit, timing, workload 
 | f4a38f1, ea85598 | A case is an expected failure again, because its fix was undone |
 | 5b8466d | Its new test was relaxed after failing: three rounds instead of four, and 99% of a formerly whole clip or 85% of the optimum. An eighth reviewer, who found no weakened test up to edcd23a, had that raised to 99.7% |
 
+## Test changes after 0.4.0
+
+An independent model reviewer read every change of an existing test from 7f7985b4 to 826f47dc, compared the names of all tests, and ran the weakened ones in their earlier form.
+
+| Commit | Weakening | Outcome |
+| --- | --- | --- |
+| e2553f84 | An assertion that a revoked token is rejected after a restore became a wait, which the message omits | The original failed in 1 of 6 runs: the confirmation preceded the origins' revocations. Fixed by 4dad76a5, and restored |
+| fb2467c5 | No test required that a connected phone stops serving after a rollback is found | It served a taken-down clip for up to 5 s, in 3 of 4 runs. Fixed by 4dad76a5, and restored |
+| 3fd34b57, fb2467c5, eb7349fa | Untested: a restore keeps `keys retire`, refuses a used directory, and makes phones and origins drop lost moves and cells; recovery without any origin's disk | Restored in lost_changes.rs. All pass |
+| 3fd34b57 | The seeded sequences of restores on real processes were removed. The Raft simulation has no catalog or tokens | Restored with the same seeds, without restores beside other replicas' state, which now conflict. They pass |
+| b19a6bb7 | Two expected failures moved to `live`, where they pass. A change beside an unreachable origin lost its test | Both are expected to fail outside a match again. The third is restored with a lower cap, without its check of a log line |
+| ed9e5e4a | The floor of `two-stalls-801287` for its own seed fell from 40% to 25% | Restored. It passes again since later changes of the product |
+| 84ac8ab4 | The floor of workload 4391 without the stall reserve fell from 37% to 25%, and is 35% for a mean | **Not restored:** it serves 36.9% |
+| 4ceb7ea9 | Random faults with phones, and phones of one busy or slow origin, lost their tests. Two measurements begin later | Restored, except the first measurement, because origins now wait 400 ms after a start |
+| bc0ee1c2 | The takedown and the publication of every tenth clip became one revision. The origin scheme's top-up counted only its new clip | Restored for `coded`, which downloads 19% of a quota, and for the top-up. See the limit below |
+| 0a6a41fa | Arbitrary bytes for four decoders became one changed byte of one message, inside a product commit | Restored as a round trip |
+| a72796e8 | No fixture pins the bytes of format 5, or the effect of its commands | **Not restored** while that format changes. It needs one before its release |
+
+These promises of 0.4.0 ended with their mechanisms, so their tests stay removed:
+
+- **The download limit.** The old workloads now download 22% of a quota with whole clips for every tenth clip. For the most popular tenth in batches of 15, they download 135% with `coded`, and 409% with whole clips.
+- **Knowledge of returning origins.** After `--accept-data-loss` with all origins stopped, a token that was issued after the backup outlasts its issuer's revocation. With a `cluster.toml` from before a `keys retire`, the retired keys are valid again. Both were reproduced.
+- **Lost addresses.** With two of three replicas' disks and all origins lost, the recovery token can no longer take a backup. The remedy in `status`, empty origins at the same addresses, works.
+
+The other changes are as strict as before, or remove a mechanism that is gone. Each `--allow-shorter` accompanies a deliberately shorter file.
+e0d58741 raises the priorities of the fault tests after they had failed, as `xorcast run` does, and [one of two later runs still had late requests](bugs/mass-crash-delays-refusals.md).
+0a6a41fa, 29fd196d, 7c796b84 and 23588699 change or remove tests inside product commits; the deleted clock tests and the snapshot's trailer in 7c796b84 lose nothing that still applies.
+Conversely, b649bb63 and e0d58741 have a test's subject, and also change the product or the harness.
+
 ## Tests that can fail now and then
 
 | Test | State |
