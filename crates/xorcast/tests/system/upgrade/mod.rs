@@ -258,7 +258,15 @@ async fn backup_restores() {
     }
 }
 
-/// Applies the changelog's one upgrade step that a tutorial needs: each restores a backup that lacks later writes.
+/// Surrounds a line of a tutorial with changes of the phase, if `live` refuses its command.
+fn close_match_for_change(line: &str) -> String {
+    match ["xorcast config move ", "xorcast keys "].iter().any(|command| line.starts_with(command)) {
+        true => format!("xorcast phase closed\n{line}\nxorcast phase live\n"),
+        false => format!("{line}\n"),
+    }
+}
+
+/// Applies the changelog's upgrade steps: a tutorial restores a backup that lacks later writes, and changes a match's servers.
 async fn check_release_tutorial(release: &str) {
     let page = fs::read_to_string(extract_archive(release).path().join("match-week.md")).unwrap();
     // A poster leaves the tutorial's phones no space for two clips, which earlier releases reported as 100%.
@@ -267,7 +275,7 @@ async fn check_release_tutorial(release: &str) {
         false => page,
     };
     let page = page.replace("\nxorcast restore ", "\nxorcast restore --accept-data-loss ");
-    crate::match_week::check_tutorial(&page).await;
+    crate::match_week::check_tutorial(&String::from_iter(page.lines().map(close_match_for_change))).await;
 }
 
 #[tokio::test]
