@@ -107,7 +107,8 @@ fn list_archive_problems(index: usize, report: &NodeReport) -> impl Iterator<Ite
         summary: format!("Origin {index} has log entries that a restore has discarded, and deletes no clip while it keeps them"),
         remedy: format!(
             "List them with `xorcast restore --dry-run --archive {index}={path} FILE`, where FILE is the restored backup or \
-             a new one. Repeat the writes that you need, and delete {path} on origin {index}"
+             a new one, against which the list also has settings and details that you have changed since. Repeat the writes \
+             that you need, and delete {path} on origin {index}"
         ),
     }))
 }

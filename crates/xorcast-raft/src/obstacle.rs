@@ -31,8 +31,9 @@ impl Obstacle {
             ),
             Self::EmptyArchive(_) => "Start all replicas".to_owned(),
             Self::ArchiveConflict(index) => format!(
-                "To keep those writes, stop all replicas, move their data directories away, and run `xorcast restore`. To \
-                 discard them, stop origin {index}, move the subdirectory `archive` of its data directory away, and start it"
+                "To keep those writes, stop all replicas, move their data directories away, and run `xorcast restore \
+                 --prefer-origin {index}`. To discard them, stop origin {index}, move the subdirectory `archive` of its data \
+                 directory away, and start it"
             ),
             Self::ReplicaConflict(_) => {
                 "Stop the replicas whose history you discard, move their data directories away, and start them"

@@ -52,12 +52,12 @@ impl VenueState {
     fn describe_clip_change(&self, later: &Self, clip_id: &str) -> Option<String> {
         let [own, other] = [self, later].map(|state| state.catalog.clips.get(clip_id).cloned().unwrap_or_default());
         let changes = match (own.current, other.current) {
+            // If the histories have diverged, this state can have the publication or the takedown that `later` lacks.
+            _ if other.version_count == 0 => return None,
+            (None, _) if own.version_count >= other.version_count => [(false, ""); 5],
             (None, Some(_)) => return Some("publication".to_owned()),
             (Some(_), None) => return Some("takedown".to_owned()),
-            (None, None) if own.version_count != other.version_count => {
-                return Some("publication and takedown".to_owned());
-            }
-            (None, None) => [(false, ""); 5],
+            (None, None) => return Some("publication and takedown".to_owned()),
             (Some(_), Some(_)) => [
                 (own.current != other.current, "file"),
                 (own.low_rendition != other.low_rendition, "low rendition"),

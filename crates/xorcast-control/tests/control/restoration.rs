@@ -131,3 +131,19 @@ fn lost_writes_include_a_poster_of_the_same_size_and_a_clip_that_was_taken_down_
     let expected = [r#"the publication and takedown of clip "foul""#, r#"the new poster of clip "goal""#];
     assert_eq!(backup.describe_lost_writes(&later), expected);
 }
+
+/// journal/bugs/conflict-remedy-discards-writes.md
+#[test]
+fn lost_writes_of_a_diverged_history_omit_the_kept_takedowns_and_publications() {
+    let mut kept = VenueState::default();
+    apply_write(&mut kept, Command::Publish(vec![create_publication("foul", 0, None)]));
+    apply_write(&mut kept, Command::Publish(vec![create_publication("save", 1, None)]));
+    let mut discarded = kept.clone();
+    take_down_clip(&mut discarded, "save");
+
+    take_down_clip(&mut kept, "foul");
+    apply_write(&mut kept, Command::Publish(vec![create_publication("goal", 2, None)]));
+    apply_write(&mut kept, Command::Publish(vec![create_publication("offside", 3, None)]));
+    take_down_clip(&mut kept, "offside");
+    assert_eq!(kept.describe_lost_writes(&discarded), [r#"the takedown of clip "save""#]);
+}

@@ -26,6 +26,8 @@ pub struct RestoreOptions {
     pub backup: Option<Vec<u8>>,
     /// By origin index, the files that are read instead of asking those origins.
     pub archive_paths: BTreeMap<usize, PathBuf>,
+    /// Resolves a conflict: only an archive that includes this origin's is restored.
+    pub preferred_origin: Option<usize>,
 }
 
 /// What a restore would do. Nothing has been written yet.
@@ -56,6 +58,13 @@ impl RestorePlan {
             check_state(&backup.application.read_state(), &config).map_err(io::Error::other)?;
         }
 
+        if let Some(index) = options.preferred_origin.filter(|&index| index >= archives.len()) {
+            return Err(io::Error::other(format!(
+                "the preferred origin is {index}; expected 0 to {}",
+                archives.len() - 1
+            )));
+        }
+
         let (mut summary, mut losses, mut readable) = (Vec::new(), Vec::new(), Vec::new());
         for (index, archive) in archives.into_iter().enumerate() {
             match archive {
@@ -64,6 +73,9 @@ impl RestorePlan {
                     summary
                         .push(format!("The archive of origin {index} has {generation} up to log index {log_index}."));
                     readable.push((index, archive));
+                }
+                Err(error) if options.preferred_origin == Some(index) => {
+                    return Err(io::Error::other(format!("cannot read the archive of origin {index}: {error}")));
                 }
                 Err(error) => losses
                     .push(format!("any write that only origin {index} has archived; cannot read its archive: {error}")),
@@ -74,7 +86,7 @@ impl RestorePlan {
         for (_, archive) in &readable {
             revoked_token_ids.extend(archive.log.application.read_state().get_revoked_token_ids());
         }
-        let (source, log) = select_log(backup, &mut readable, &statuses, &options).ok_or_else(|| {
+        let (source, log) = select_log(backup, &mut readable, &options).ok_or_else(|| {
             io::Error::other(format!(
                 "no archive is readable, so name a backup. Without one, you lose {}",
                 losses.join(", and ")
@@ -141,15 +153,21 @@ impl RestorePlan {
     }
 }
 
-/// Returns the log to restore with its name, and removes it from `archives`, which have `statuses`.
+/// Returns the log to restore with its name, and removes it from `archives`.
 /// A backup that lacks only entries without an effect gives way to the archive, so that no origin keeps a discarded log.
 fn select_log(
     backup: Option<ReplayedLog<SharedVenue>>,
     archives: &mut Vec<(usize, ReplayedArchive)>,
-    statuses: &[ArchiveStatus],
     options: &RestoreOptions,
 ) -> Option<(String, ReplayedLog<SharedVenue>)> {
-    let longest = select_longest_archive(statuses).filter(|&longest| {
+    let preferred = archives.iter().find(|(index, _)| options.preferred_origin == Some(*index));
+    let (positions, statuses): (Vec<_>, Vec<_>) = (archives.iter().enumerate())
+        .filter(|(_, (_, archive))| {
+            preferred.is_none_or(|(_, preferred)| archive.log.includes_archive(&preferred.status))
+        })
+        .map(|(position, (_, archive))| (position, archive.status.clone()))
+        .unzip();
+    let longest = select_longest_archive(&statuses).map(|longest| positions[longest]).filter(|&longest| {
         let (index, archive) = &archives[longest];
         backup.as_ref().is_none_or(|backup| {
             is_discarded(backup, archive, options.archive_paths.contains_key(index))

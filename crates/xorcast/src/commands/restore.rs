@@ -20,6 +20,9 @@ pub struct Arguments {
     /// Repeatable.
     #[arg(long = "archive", value_name = "INDEX=PATH", value_parser = parse_archive)]
     archives: Vec<(usize, PathBuf)>,
+    /// If the archives conflict, keep the writes of origin INDEX instead of the most recent history.
+    #[arg(long, value_name = "INDEX", conflicts_with = "file")]
+    prefer_origin: Option<usize>,
     /// Restore although an archive cannot be read, or has writes that the restore discards.
     #[arg(long)]
     accept_data_loss: bool,
@@ -42,15 +45,24 @@ fn parse_archive(text: &str) -> Result<(usize, PathBuf), String> {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { file, data_directory, archives, accept_data_loss, dry_run, config: config_path, secrets } =
-        arguments;
+    let Arguments {
+        file,
+        data_directory,
+        archives,
+        prefer_origin,
+        accept_data_loss,
+        dry_run,
+        config: config_path,
+        secrets,
+    } = arguments;
     let config = ClusterConfig::load(&config_path)?;
     let secrets_path = secrets.unwrap_or_else(|| SecretFile::Coordinator.get_path(&config_path));
     let secrets = CoordinatorSecrets::load(&secrets_path, &config)?;
     let read_backup = |path: &PathBuf| std::fs::read(path).with_context(|| format!("cannot read {}", path.display()));
     let backup = file.as_ref().map(read_backup).transpose()?;
+    let archive_paths = archives.into_iter().collect();
     let options =
-        RestoreOptions { config: config.clone(), secrets, backup, archive_paths: archives.into_iter().collect() };
+        RestoreOptions { config: config.clone(), secrets, backup, archive_paths, preferred_origin: prefer_origin };
     let source = file.as_ref().map_or("the cluster".into(), |path| path.display().to_string());
     let plan = block_on(RestorePlan::create(options))?.with_context(|| format!("cannot restore {source}"))?;
 

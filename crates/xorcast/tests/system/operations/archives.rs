@@ -203,6 +203,40 @@ async fn archive_that_conflicts_with_the_log_stops_the_cluster_until_a_restore()
     run_restore_script(&[PREPARE_ROLLBACK, script].concat()).await;
 }
 
+/// journal/bugs/conflict-remedy-discards-writes.md. Origin 0 archives the history that began with the rollback.
+#[tokio::test]
+async fn remedy_of_a_conflict_keeps_the_writes_of_the_origin_that_it_names() {
+    let script = r#"
+        stop_origins 0 1; roll_back_disk_images; rm -r hosts/origin-0/origin-0/archive
+        start_replicas 0 1 2; start_server origin-0
+        wait_for_status 'Archive lag: +0 log entries at origin 0'; xorcast peering off
+        start_server origin-1
+        wait_until '{ xorcast status || true; } | grep -Po "Remedy: .*xorcast restore\K[^\x60]*" > options.txt'
+        options=$(head -n 1 options.txt); destroy_replicas
+        expect_error 'expected 0 to 1' restore_replica 0 --prefer-origin 2
+        expect_error '--accept-data-loss' restore_replica 0 $options > refusal.txt
+        grep 'peering off. (origin 0)' refusal.txt; if grep 'of clip' refusal.txt; then false; fi
+        restore_replica 0 $options --accept-data-loss; start_replicas 0 1 2; confirm_restore live
+        check_writes
+    "#;
+    run_restore_script(&[PREPARE_ROLLBACK, script].concat()).await;
+}
+
+/// Open bug: journal/bugs/empty-replicas-serve-before-origins.md
+#[tokio::test]
+#[should_panic(expected = "known bug: empty replicas accept a revoked token")]
+async fn empty_replicas_serve_nobody_before_an_origin_has_answered() {
+    let output = run_restore_script(
+        r#"
+        xorcast token issue editor > leaked.token; xorcast token revoke --file leaked.token
+        stop_origins 0 1; destroy_replicas; start_replicas 0 1 2
+        if xorcast clip list --token-file leaked.token; then echo is_accepted=true; fi
+        "#,
+    )
+    .await;
+    assert!(!output.contains("is_accepted=true"), "known bug: empty replicas accept a revoked token");
+}
+
 /// journal/bugs/future-history-without-origins.md. Most of the directories return, after a reboot.
 #[cfg(target_os = "linux")]
 #[tokio::test]
