@@ -7,6 +7,7 @@ The testers' scripts that these files mention are not in the repository.
 ## Open
 
 - [The playlist of an MPEG-TS clip from an earlier release is partly an estimate during the download](bugs/earlier-transport-stream-estimate.md)
+- [Replicas that have all lost their disks serve an empty cluster until an origin answers](bugs/empty-replicas-serve-before-origins.md)
 - [Requests that are accepted during the fill in `placement` can be late](bugs/fills-delay-accepted-requests.md)
 - [Fills that began in `placement` stay outside the cap after `phase live`](bugs/free-fills-outlast-kickoff.md)
 - [A seek in an MPEG-TS clip with open groups of pictures hangs](bugs/open-gop-seek-hangs.md)
@@ -71,6 +72,7 @@ The manual states these, and their tests keep their assertions.
 - [After a restore without origins, a change of the configuration erases a lost `keys retire`](bugs/config-change-erases-retirement.md)
 - [`config set` overwrote an uncommitted edit, and a timeout of `phase placement` misreported the phase](bugs/config-set-overwrites-edit.md)
 - [An origin or a radio whose disk was briefly full never stored a change of the configuration](bugs/config-write-not-repeated.md)
+- [The remedy of a conflict discarded the writes that it promised to keep](bugs/conflict-remedy-discards-writes.md)
 - [The console's last event could deny that the phone shared](bugs/consent-event-order.md)
 - [The console's completed clips exhausted the disk reserve](bugs/console-clips-exhaust-disk-reserve.md)
 - [The console dropped errors of invalid commands although its parent read](bugs/console-drops-errors.md)

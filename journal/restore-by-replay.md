@@ -45,3 +45,26 @@ A new field of the state needs no rule. Only three things come from elsewhere, a
 
 Of the tests on real processes, 63 are gone, and 12 new ones cover the new behavior and the triggers of the nine bugs.
 The testers' scripts of restores ran with `--accept-data-loss` added to each restore of a backup, and with the runbook's copies of `cluster.toml`. Their triggers and assertions are unchanged.
+
+## An independent run of the runbook
+
+A model tester who had written neither the code nor the runbook followed its ten steps with 3 replicas, 2 origins, a radio and 6 phones, as processes without systemd. After the loss of all replicas' disks,
+the catalog, takedowns, tokens, seats, settings and placement records were equal, and no phone's cache file had changed. These variants worked too: stopped origins, a lost archive, an older backup and its undoing,
+repeated restores, returning directories, lost hosts, rotated keys, and a cluster and a backup of 0.4.0.
+
+It met two bugs: [the remedy of a conflict](bugs/conflict-remedy-discards-writes.md), and [empty replicas that start before the origins](bugs/empty-replicas-serve-before-origins.md). The runbook lacked the case of an
+edited but outdated `cluster.toml`, and its last step expected no problem, although a restore with losses always leaves one. The changelog lacked the upgrade's main steps.
+
+The tester then recorded staff writes, reads and phone requests during 216 faults in 9 runs: reboots, power failures with a server down, old and empty directories within the manual's tolerance, and 39 restores.
+A reboot was a kill with a new boot ID, so unsynced writes survived.
+
+| Promise | Record |
+| --- | --- |
+| No confirmed write is lost, and no identifier is reused | No read contradicted any of 28,985 confirmed writes |
+| No revoked token returns | None of 33,262 uses succeeded |
+| Phones get the current version | 16,844 answers were right, and 1,072 requests were refused |
+| One absent server needs no operator | Service returned within 5.7 s of the last start. It waited 6 times, as documented, for an absent replica beside an empty archive |
+| Phones keep their caches | No cache file changed in the 6 runs that began with full caches |
+
+One request was still open when its client gave up after 90 s. Its version had been published with `--allow-single-copy`, and the only origin with the file was then rolled back.
+Such a request fails after 30 s in which every origin lacks the version, but the origins never ran for 30 s during that wait. That this restarts the timeout is an inference, and was not tested.
