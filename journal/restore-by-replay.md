@@ -37,6 +37,15 @@ A new field of the state needs no rule. Only three things come from elsewhere, a
 
 ## Costs
 
+The time of a write over HTTPS, with 3 replicas and 2 origins on two cores: the median of 30 writes, in three alternating runs. The new version was a development build.
+
+| Write | 0.4.0 | Now |
+| --- | --- | --- |
+| A takedown, which waited for an origin's poll | 124, 132, 143 ms | 38, 39, 39 ms |
+| `peering`, which waited for nothing | 12, 13, 12 ms | 39, 39, 36 ms |
+
+The archive's cost during a burst of a full venue has not been measured.
+
 - A restore without an archive gets no later setting or layout back by itself, and needs `--accept-data-loss`. So do the tutorials of all four earlier releases, which restore an older backup.
 - Origins store the log, which links phones to requests.
 - While an origin runs but cannot archive, each staff write takes 2 s.
@@ -44,7 +53,8 @@ A new field of the state needs no rule. Only three things come from elsewhere, a
 ## Tests
 
 Of the tests on real processes, 63 are gone, and 12 new ones cover the new behavior and the triggers of the nine bugs.
-The testers' scripts of restores ran with `--accept-data-loss` added to each restore of a backup, and with the runbook's copies of `cluster.toml`. Their triggers and assertions are unchanged.
+The testers' scripts of restores ran with `--accept-data-loss` added to each restore of a backup, and with the runbook's copies of `cluster.toml`. Their triggers and assertions are unchanged, and all nine pass.
+One of them now confirms the restore with a recovery token, without which it never reached its trigger.
 
 ## An independent run of the runbook
 
