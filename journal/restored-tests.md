@@ -124,6 +124,7 @@ These promises of 0.4.0 ended with their mechanisms, so their tests stay removed
 
 - **The download limit.** The old workloads now download 22% of a quota with whole clips for every tenth clip. For the most popular tenth in batches of 15, they download 135% with `coded`, and 409% with whole clips.
 - **Knowledge of returning origins.** After `--accept-data-loss` with all origins stopped, a token that was issued after the backup outlasts its issuer's revocation. With a `cluster.toml` from before a `keys retire`, the retired keys are valid again. Both were reproduced.
+- **Unchanged tutorials.** Those of earlier releases now run only with the changelog's steps: `--accept-data-loss`, and a closed match for moves and keys.
 - **Lost addresses.** With two of three replicas' disks and all origins lost, the recovery token can no longer take a backup. The remedy in `status`, empty origins at the same addresses, works.
 
 The other changes are as strict as before, or remove a mechanism that is gone. Each `--allow-shorter` accompanies a deliberately shorter file.
