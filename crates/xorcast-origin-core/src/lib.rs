@@ -8,6 +8,7 @@
 
 mod authorization;
 mod limiter;
+mod link;
 mod origin;
 mod queue;
 mod selection;

@@ -12,6 +12,7 @@ use xorcast_proto::{
 
 use crate::authorization::{Action, Allowances, AuthorizedFetch};
 use crate::limiter::RateLimiter;
+use crate::link::LinkQueue;
 use crate::queue::{Entry, FetchKey, TransferQueue};
 use crate::shares::{CapShares, Demand};
 use crate::transfer::{KEEPALIVE_BYTES, MAX_READ_BYTES, Transfer, count_wire_bytes};
@@ -41,7 +42,7 @@ pub struct OriginConfig {
     pub origin_index: u8,
     pub origin_count: u8,
     pub replica_count: u8,
-    /// What this origin's link carries. `None` stands for the whole cap.
+    /// What this origin's link carries. `None` stands for no limit.
     pub link_bytes_per_second: Option<f64>,
     /// A connection gets no chunks while it has this many charged bytes that the driver has not reported to
     /// [`Origin::handle_flush`]. `None` disables flow control.
@@ -72,7 +73,7 @@ pub enum OriginOutput {
         response: OriginResponse,
         charged_bytes: u64,
     },
-    /// The driver may send the next `byte_count` bytes of the fill.
+    /// The driver may send the next `byte_count` bytes of the fill or write. The placement phase charges nothing for a write.
     SendFill {
         connection: ConnectionId,
         byte_count: u64,
@@ -99,6 +100,9 @@ pub struct Origin<S: PieceSource> {
     config: OriginConfig,
     source: S,
     queue: TransferQueue<S::Clip>,
+    is_placement: bool,
+    /// Empty unless `is_placement`.
+    link: LinkQueue,
     allowances: Allowances,
     rejections: VecDeque<(FetchKey, FetchRejection)>,
     keepalives: VecDeque<ConnectionId>,
@@ -118,6 +122,8 @@ impl<S: PieceSource> Origin<S> {
         let mut origin = Self {
             source,
             queue: TransferQueue::new(config.connection_window_bytes),
+            is_placement: false,
+            link: LinkQueue::default(),
             allowances: Allowances::default(),
             rejections: VecDeque::new(),
             keepalives: VecDeque::new(),
@@ -141,6 +147,20 @@ impl<S: PieceSource> Origin<S> {
         self.config = OriginConfig { cap_bytes_per_second, config_revision, ..self.config };
         self.shares.set_cap(&self.config);
         self.next_send = Some(now);
+    }
+
+    /// Selects the rate of [`Self::handle_write`], also for the writes that wait.
+    pub fn set_placement(&mut self, now: Timestamp, is_placement: bool) {
+        self.is_placement = is_placement;
+        while !is_placement && let Some((connection, byte_count)) = self.link.pop_write() {
+            self.queue_fill(now, connection, VerifiedFill::for_download(now), byte_count, 0);
+            self.next_send = Some(now);
+        }
+    }
+
+    /// Returns whether a write in the placement phase would be permitted at once, whatever its size.
+    pub fn is_link_unlimited(&self) -> bool {
+        self.config.link_bytes_per_second.is_none() && !self.link.is_busy() && !self.queue.has_sendable_fetch()
     }
 
     /// Returns whether enough voters answer, so that the origin gets shares for its transfers.
@@ -205,6 +225,32 @@ impl<S: PieceSource> Origin<S> {
         header_bytes: u64,
         outputs: &mut Vec<OriginOutput>,
     ) {
+        self.queue_fill(now, connection, fill, byte_count, header_bytes);
+        self.handle_timeout(now, outputs);
+    }
+
+    /// Queues a write of a response that needs no grant, on a `connection` that has no other. It ends like a fill, and
+    /// waits for all fetches. Its rate is the link's in the placement phase, and otherwise the cap.
+    pub fn handle_write(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+        byte_count: u64,
+        outputs: &mut Vec<OriginOutput>,
+    ) {
+        self.link.insert(connection, byte_count);
+        self.set_placement(now, self.is_placement);
+        self.handle_timeout(now, outputs);
+    }
+
+    fn queue_fill(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+        fill: VerifiedFill,
+        byte_count: u64,
+        header_bytes: u64,
+    ) {
         let (key, mut permission) = ((connection, 0), fill.permission);
         self.shares.schedule_review(now);
         // A signature alone completes pieces that the phone has from the radio, and its wait would hold a connection.
@@ -219,7 +265,6 @@ impl<S: PieceSource> Origin<S> {
         } else {
             self.queue.insert(now, key, Entry::Ready(Transfer::for_fill(permission, byte_count, header_bytes)));
         }
-        self.handle_timeout(now, outputs);
     }
 
     /// Reports that outputs with this sum of `charged_bytes` have been written to the connection's socket.
@@ -238,6 +283,7 @@ impl<S: PieceSource> Origin<S> {
     pub fn handle_disconnect(&mut self, connection: ConnectionId) {
         self.queue.list_keys(connection).into_iter().for_each(|key| self.remove_transfer(key));
         self.queue.record_flushed(connection, u64::MAX);
+        self.link.remove(connection);
     }
 
     /// Returns this origin's vote as one of the voters, if it gives one.
@@ -262,7 +308,10 @@ impl<S: PieceSource> Origin<S> {
     pub fn next_timeout(&self) -> Option<Timestamp> {
         let keepalive_scan = (self.queue.entry_count() > 0).then_some(self.next_keepalive_scan);
         let source_poll = (!self.queue.loading_keys().is_empty()).then_some(self.next_source_poll);
-        [self.next_send, keepalive_scan, source_poll, self.shares.next_timeout()].into_iter().flatten().min()
+        [self.next_send, keepalive_scan, source_poll, self.shares.next_timeout(), self.link.next_timeout()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     pub fn handle_timeout(&mut self, now: Timestamp, outputs: &mut Vec<OriginOutput>) {
@@ -289,7 +338,13 @@ impl<S: PieceSource> Origin<S> {
             }
             self.schedule_keepalives(now);
         }
+        let output_count = outputs.len();
         self.next_send = self.send_messages(now, outputs).err();
+        let capped_bytes = outputs[output_count..].iter().map(OriginOutput::charged_bytes).sum();
+        self.link.record_capped_bytes(now, &self.config, capped_bytes);
+        if !self.queue.has_sendable_fetch() {
+            self.link.permit_writes(&self.config, outputs);
+        }
     }
 
     fn update_limiters(&mut self, now: Timestamp) {

@@ -118,6 +118,10 @@ impl<C: ClipPieces> TransferQueue<C> {
         Some(&mut self.connections.get_mut(&key.0)?.entries.get_mut(&key.1)?.1)
     }
 
+    pub fn has_sendable_fetch(&self) -> bool {
+        self.sendable.first_key_value().is_some_and(|(&(priority, ..), _)| priority < Priority::Fill)
+    }
+
     /// Returns the transfer to serve next.
     pub fn get_first(&mut self) -> Option<(FetchKey, &mut Transfer<C>)> {
         let key = *self.sendable.first_key_value()?.1;

@@ -12,7 +12,7 @@ use axum::http::{HeaderMap, StatusCode};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Notify, watch};
 use xorcast_api::{ApiClient, OriginPolicy, Phase, REVOKED_TOKENS_PATH};
-use xorcast_net::{Address, BulkGroup, Claims, ClusterConfig, Scope, TokenCache, TokenError, get_timestamp};
+use xorcast_net::{Address, Claims, ClusterConfig, Scope, TokenCache, TokenError, get_timestamp};
 use xorcast_proto::Timestamp;
 
 use crate::http_error::HttpError;
@@ -35,7 +35,6 @@ pub struct AccessControl {
     verified_tokens: TokenCache,
     revocation_signal: Notify,
     unconfirmed_restore_time: watch::Sender<Option<Timestamp>>,
-    free_connections: BulkGroup,
 }
 
 #[derive(Default)]
@@ -64,7 +63,7 @@ impl PolicyState {
 }
 
 impl AccessControl {
-    pub fn new(config: Arc<ClusterConfig>, data_directory: &Path, free_connections: BulkGroup) -> Self {
+    pub fn new(config: Arc<ClusterConfig>, data_directory: &Path) -> Self {
         // The replicas have the revocations too, so a missing or damaged file loses nothing.
         let path = data_directory.join(REVOCATIONS_FILE);
         let text = std::fs::read_to_string(&path).unwrap_or_default();
@@ -77,7 +76,6 @@ impl AccessControl {
             verified_tokens: TokenCache::default(),
             revocation_signal: Notify::new(),
             unconfirmed_restore_time: watch::Sender::new(None),
-            free_connections,
         }
     }
 
@@ -208,11 +206,6 @@ impl AccessControl {
             policy.recorded_count = answer.revoked_token_ids.len();
             policy.phase = Some(answer.phase);
             self.unconfirmed_restore_time.send_replace(answer.unconfirmed_restore_time);
-        }
-        // An unknown phase resets nothing, or a slow phone might never finish a response between two outages.
-        // Every answer repeats the reset, because a fill that was authorized earlier can join the group later.
-        if policy.phase != Some(Phase::Placement) {
-            self.free_connections.reset_connections();
         }
         policy.add_revocations(answer.revoked_token_ids)
     }

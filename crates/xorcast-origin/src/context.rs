@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use xorcast_coding::SigningKey;
-use xorcast_net::{BulkGroup, ClusterConfig};
+use xorcast_net::ClusterConfig;
 
 use crate::access::AccessControl;
 use crate::archive::ArchiveHost;
@@ -28,8 +28,6 @@ pub struct Context {
     pub surveyor: Surveyor,
     pub disk_monitor: DiskMonitor,
     pub pacer: PacerHandle,
-    /// The connections whose latest response is outside the cap.
-    pub free_connections: BulkGroup,
     /// Upper bound on the bytes that this origin sends to open a fetch connection.
     pub handshake_bytes: u64,
     pub metrics: Metrics,

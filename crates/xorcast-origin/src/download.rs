@@ -12,15 +12,15 @@ use axum::response::Response;
 use bytes::Bytes;
 use futures_util::stream::{self, StreamExt};
 use xorcast_api::Phase;
-use xorcast_net::{ConnectionHandle, Scope, get_timestamp};
+use xorcast_net::{Scope, get_timestamp};
 use xorcast_origin_client::protocol::PLAYBACK_HEADER;
 use xorcast_origin_core::VerifiedFill;
 use xorcast_proto::FetchRejection;
 
 use crate::context::Context;
 use crate::fill::{FREE_CHUNK_BYTES, HTTP_HEADER_BYTES};
-use crate::free_responses::get_connection;
 use crate::http_error::HttpError;
+use crate::paced_socket::{get_connection, pace_socket};
 use crate::pacer::{Command, PacedConnection};
 
 pub async fn pace_download(
@@ -43,6 +43,10 @@ pub async fn pace_download(
         parts.headers.insert(header::CONTENT_RANGE, range.try_into().expect("the range is ASCII"));
         parts.headers.insert(header::CONTENT_LENGTH, (size_bytes - offset).into());
     }
+    let is_socket_paced = context.access.get_phase() == Some(Phase::Placement);
+    if is_socket_paced {
+        http_connection.inspect(|connection| pace_socket(context.clone(), connection));
+    }
     let mut download = Download {
         context,
         chunks: body.into_data_stream(),
@@ -50,7 +54,7 @@ pub async fn pace_download(
         unsent_bytes: size_bytes - offset.unwrap_or(0),
         uncharged_header_bytes: HTTP_HEADER_BYTES + parts.headers.get(PLAYBACK_HEADER).map_or(0, HeaderValue::len),
         connection: None,
-        http_connection,
+        is_socket_paced,
     };
     download.read_bytes(offset.unwrap_or(0), drop).await?;
     // A rejection of the first chunk becomes a status code.
@@ -76,9 +80,9 @@ struct Download {
     buffer: Bytes,
     unsent_bytes: usize,
     uncharged_header_bytes: usize,
-    /// Has a fill of the unsent bytes. `None` in the placement phase.
+    /// Has a fill of the unsent bytes. `None` if `is_socket_paced`.
     connection: Option<PacedConnection>,
-    http_connection: Option<ConnectionHandle>,
+    is_socket_paced: bool,
 }
 
 impl Download {
@@ -92,18 +96,12 @@ impl Download {
 
     /// Returns the number of bytes that the body may send next.
     async fn acquire_permit(&mut self) -> Result<usize, FetchRejection> {
-        if self.context.access.get_phase() == Some(Phase::Placement) {
-            (self.connection, self.uncharged_header_bytes) = (None, 0);
-            // The next phase paces the rest of the download, so it needs no reset.
-            self.http_connection
-                .iter()
-                .for_each(|connection| self.context.free_connections.add_connection(connection, false));
+        if self.is_socket_paced {
             return Ok(FREE_CHUNK_BYTES);
         }
         let connection = match &mut self.connection {
             Some(connection) => connection,
             None => {
-                self.http_connection.iter().for_each(ConnectionHandle::leave_bulk_group);
                 let connection = self.context.pacer.open_connection().await;
                 let command = Command::Fill {
                     connection: connection.id,

@@ -1,7 +1,7 @@
 //! Fills: a signature over the hashes of pieces for placement, followed by the pieces, by their hashes, or by nothing.
 //!
-//! In the placement phase any phone can download without limit, except while fetches pause it. The end of that phase
-//! resets its connection. In another phase a fill needs a grant, and its body is paced under the cap at the lowest priority.
+//! In the placement phase any phone can download at the link's rate, and what remains after that phase is under the cap.
+//! In another phase a fill needs a grant, and its body is paced under the cap at the lowest priority.
 
 use std::sync::Arc;
 
@@ -23,8 +23,8 @@ use xorcast_proto::{FetchRejection, Hash, PieceIndex};
 use crate::clip::StoredClip;
 use crate::codeword::Purpose;
 use crate::context::Context;
-use crate::free_responses::get_connection;
 use crate::http_error::{HttpError, parse_path_hash};
+use crate::paced_socket::{get_connection, pace_socket};
 use crate::pacer::{Command, PacedConnection};
 
 /// Upper bound on a response's status line and headers.
@@ -63,7 +63,7 @@ pub async fn get_fill(
     reader.fill_buffer(FREE_CHUNK_BYTES)?;
     if capped_fill.is_none() {
         context.metrics.free_fill_bytes.inc_by(reader.count_remaining() as u64);
-        get_connection(&extensions).inspect(|connection| context.free_connections.add_connection(connection, true));
+        get_connection(&extensions).inspect(|connection| pace_socket(context.clone(), connection));
     }
     let headers = [
         (header::CONTENT_TYPE, HeaderValue::from_static("application/octet-stream")),

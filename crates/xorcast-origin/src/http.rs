@@ -20,9 +20,9 @@ use xorcast_origin_core::{ShareRequest, ShareVote};
 use crate::archive::answer_archive_request;
 use crate::context::Context;
 use crate::download::pace_download;
-use crate::free_responses::get_connection;
 use crate::http_error::HttpError;
 use crate::inspection::post_inspections;
+use crate::paced_socket::get_connection;
 use crate::pacer::Command;
 use crate::retained_clips::{STORED_FILES_PATH, list_stored_files, restart_retention};
 use crate::{fill, upload};
@@ -79,7 +79,7 @@ pub fn build_router(context: Arc<Context>, token: &xorcast_net::Token) -> Router
 
 async fn classify_connection(State(context): State<Arc<Context>>, request: Request, next: Next) -> Response {
     // A client that sends a request has read the previous response.
-    get_connection(request.extensions()).inspect(|connection| connection.leave_bulk_group());
+    get_connection(request.extensions()).inspect(|connection| connection.set_write_gate(None));
     classify_request(context.access.authenticate_request(request.headers()).ok(), request, next).await
 }
 

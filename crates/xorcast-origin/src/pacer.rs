@@ -1,14 +1,14 @@
 //! The task that drives the state machine, and the tasks that carry its share requests.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
-use tokio::time::Instant;
-use xorcast_net::{Address, BulkGroup, ConnectionClass, ConnectionHandle, get_timestamp, sleep_until};
+use xorcast_api::Phase;
+use xorcast_net::{Address, ConnectionClass, ConnectionHandle, get_timestamp, sleep_until};
 use xorcast_origin_client::protocol::send_request;
 use xorcast_origin_core::{
     CONNECTION_WINDOW_BYTES, ConnectionId, MIN_SHARE_REQUEST_INTERVAL, Origin, OriginConfig, OriginOutput,
@@ -16,8 +16,8 @@ use xorcast_origin_core::{
 };
 use xorcast_proto::{FetchRejection, OriginResponse, Priority, Timestamp};
 
+use crate::access::AccessControl;
 use crate::egress_log::EgressLog;
-use crate::free_responses::PauseSchedule;
 use crate::library_source::LibrarySource;
 use crate::metrics::Metrics;
 
@@ -43,6 +43,11 @@ pub enum Command {
         byte_count: u64,
         header_bytes: u64,
     },
+    /// See [`Origin::handle_write`].
+    Write {
+        connection: ConnectionId,
+        byte_count: u64,
+    },
     Flush {
         connection: ConnectionId,
         charged_bytes: u64,
@@ -63,6 +68,7 @@ pub struct PacerHandle {
     /// Holds at most one element per connection.
     disconnects: mpsc::UnboundedSender<ConnectionId>,
     connection_count: Arc<AtomicU64>,
+    is_link_unlimited: Arc<AtomicBool>,
 }
 
 /// Dropping it cancels the connection's transfers.
@@ -73,6 +79,11 @@ pub struct PacedConnection {
 }
 
 impl PacerHandle {
+    /// Returns whether the pacer would permit any write of the placement phase at once, so that none needs to ask.
+    pub fn is_link_unlimited(&self) -> bool {
+        self.is_link_unlimited.load(Ordering::Relaxed)
+    }
+
     pub async fn send_command(&self, command: Command) {
         // The pacer ends only at shutdown, which also closes every connection's outputs.
         let _ = self.commands.send(command).await;
@@ -142,8 +153,7 @@ pub struct Pacer {
     connections: FxHashMap<ConnectionId, mpsc::Sender<OriginOutput>>,
     fetch_connections: FxHashMap<ConnectionId, ConnectionHandle>,
     voters: FxHashMap<Voter, watch::Sender<Option<ShareRequest>>>,
-    free_connections: BulkGroup,
-    pause_schedule: PauseSchedule,
+    access: Arc<AccessControl>,
     egress_log: Option<EgressLog>,
     metrics: Metrics,
 }
@@ -152,7 +162,7 @@ impl Pacer {
     pub fn new(
         config: OriginConfig,
         source: LibrarySource,
-        free_connections: BulkGroup,
+        access: Arc<AccessControl>,
         egress_log: Option<EgressLog>,
         metrics: Metrics,
     ) -> Self {
@@ -165,9 +175,9 @@ impl Pacer {
                 commands: command_sender,
                 disconnects: disconnect_sender,
                 connection_count: Arc::default(),
+                is_link_unlimited: Arc::default(),
             },
-            free_connections,
-            pause_schedule: PauseSchedule::new(Instant::now(), config.cap_bytes_per_second),
+            access,
             origin: Origin::new(get_timestamp(), config, source),
             commands,
             disconnects,
@@ -191,11 +201,12 @@ impl Pacer {
                 () = sleep_until(self.origin.next_timeout()) => None,
             };
             let now = get_timestamp();
+            self.origin.set_placement(now, self.access.get_phase() == Some(Phase::Placement));
             match command {
                 Some(command) => self.handle_command(now, command, &mut outputs),
                 None => self.origin.handle_timeout(now, &mut outputs),
             }
-            self.pause_free_responses(&outputs);
+            self.handle.is_link_unlimited.store(self.origin.is_link_unlimited(), Ordering::Relaxed);
             self.record_outputs(now, &outputs);
             outputs.drain(..).for_each(|output| self.deliver_output(output));
         }
@@ -205,7 +216,10 @@ impl Pacer {
         match command {
             // A disconnect can overtake the connection's commands.
             Command::Connect(_, sender) if sender.is_closed() => {}
-            Command::Request(connection, _) | Command::Classify(connection, _) | Command::Fill { connection, .. }
+            Command::Request(connection, _)
+            | Command::Classify(connection, _)
+            | Command::Fill { connection, .. }
+            | Command::Write { connection, .. }
                 if !self.connections.contains_key(&connection) => {}
             Command::Connect(connection, sender) => _ = self.connections.insert(connection, sender),
             Command::Classify(connection, handle) => _ = self.fetch_connections.insert(connection, handle),
@@ -219,6 +233,7 @@ impl Pacer {
             Command::Fill { connection, fill, byte_count, header_bytes } => {
                 self.origin.handle_fill(now, connection, fill, byte_count, header_bytes, outputs);
             }
+            Command::Write { connection, byte_count } => self.origin.handle_write(now, connection, byte_count, outputs),
             Command::Flush { connection, charged_bytes } => {
                 self.origin.handle_flush(now, connection, charged_bytes, outputs);
                 self.update_class(connection);
@@ -228,7 +243,6 @@ impl Pacer {
             Command::SetVoter(voter, requests) => _ = self.voters.insert(voter, requests),
             Command::RaiseCap { bytes_per_second, config_revision } => {
                 self.origin.raise_cap(now, bytes_per_second, config_revision);
-                self.pause_schedule.cap_bytes_per_second = bytes_per_second;
                 self.metrics.cap_bytes_per_second.set(bytes_per_second as i64);
             }
         }
@@ -241,13 +255,6 @@ impl Pacer {
                 Some(_) => ConnectionClass::Preemptible,
                 None => ConnectionClass::Idle,
             });
-        }
-    }
-
-    fn pause_free_responses(&mut self, outputs: &[OriginOutput]) {
-        let fetch_outputs = outputs.iter().filter(|output| matches!(output, OriginOutput::Send { .. }));
-        if let fetch_bytes @ 1.. = fetch_outputs.map(OriginOutput::charged_bytes).sum() {
-            self.free_connections.pause_until(self.pause_schedule.extend_pause(Instant::now(), fetch_bytes));
         }
     }
 

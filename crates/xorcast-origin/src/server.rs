@@ -8,7 +8,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
 use xorcast_api::ArchiveTransport;
 use xorcast_net::{
-    Acceptor, BulkGroup, ClusterConfig, ConfigError, HttpsListener, OriginSecrets, ServerRole, build_https_client,
+    Acceptor, ClusterConfig, ConfigError, HttpsListener, OriginSecrets, ServerRole, build_https_client,
     create_https_client_builder, serve_http,
 };
 use xorcast_origin_core::OriginConfig;
@@ -50,7 +50,7 @@ pub struct OriginOptions {
     pub egress_log: Option<PathBuf>,
     /// A clip is deleted after it has been absent from the catalog for this long.
     pub retention: Duration,
-    /// What the origin's link carries, if that is less than the cap.
+    /// What the origin's link carries. It limits its part of the cap, and the fills of the placement phase.
     pub link_mbit_s: Option<f64>,
 }
 
@@ -103,8 +103,7 @@ impl OriginServer {
         let peers = (0..origin_count).zip(&config.origins).filter(|&(index, _)| usize::from(index) != origin_index);
         let peer_addresses: Vec<_> = peers.map(|(_, peer)| peer.http_address.clone()).collect();
         let library = Arc::new(Library::new(store, config.venue.geometry, origin_client.clone(), peer_addresses));
-        let free_connections = BulkGroup::default();
-        let access = Arc::new(AccessControl::new(config.clone(), &data_directory, free_connections.clone()));
+        let access = Arc::new(AccessControl::new(config.clone(), &data_directory));
         let latest_config = watch::Sender::new(config.clone());
         let archive = Arc::new(ArchiveHost::open(&data_directory));
         let replicas = ArchiveTransport::to_replicas(latest_config.subscribe(), &secrets.token)?;
@@ -118,7 +117,7 @@ impl OriginServer {
             ..pacer_config
         };
         let source = LibrarySource::new(library.clone());
-        let pacer = Pacer::new(pacer_config, source, free_connections.clone(), egress_log, metrics.clone());
+        let pacer = Pacer::new(pacer_config, source, access.clone(), egress_log, metrics.clone());
         let context = Arc::new(Context {
             handshake_bytes: HANDSHAKE_OVERHEAD_BYTES + secrets.tls.certificate.len() as u64 * 3 / 4,
             signing_key: secrets.signing_key,
@@ -126,7 +125,6 @@ impl OriginServer {
             disk_monitor: DiskMonitor::default(),
             collector: GarbageCollector::new(retention),
             pacer: pacer.handle.clone(),
-            free_connections,
             latest_config: latest_config.clone(),
             config,
             access,

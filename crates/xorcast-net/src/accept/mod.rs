@@ -4,7 +4,7 @@
 //! descriptor, and evicts the least useful connection of any listener if there is none. No limit applies per address,
 //! because a venue's phones can share one.
 
-mod bulk;
+mod gate;
 mod http;
 mod stream;
 mod table;
@@ -14,7 +14,7 @@ use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::time::Duration;
 
-pub use bulk::BulkGroup;
+pub use gate::WriteGate;
 pub use http::{ClientAddress, HttpListener, classify_request};
 use rustix::process::{Resource, getrlimit};
 pub use stream::AcceptedStream;

@@ -1,4 +1,4 @@
-//! A client's socket, which fails once its connection has been evicted, and writes nothing while its group is paused.
+//! A client's socket, which fails once its connection has been evicted, and writes only what its gate permits.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -8,14 +8,13 @@ use std::time::Duration;
 use rustix::net::RecvFlags;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::time::{Instant, Sleep, sleep_until};
 
-use super::bulk::Membership;
+use super::gate::truncate_slices;
 use super::{ConnectionClass, ConnectionHandle};
 
-/// `TCP_NOTSENT_LOWAT` of a connection in a [`super::BulkGroup`]. It bounds the data that still leaves during a pause.
+/// `TCP_NOTSENT_LOWAT` of a connection with a [`super::WriteGate`]. It bounds the permitted data that has not left.
 #[cfg(any(target_os = "linux", target_os = "android"))]
-const MAX_UNSENT_BULK_BYTES: u32 = 16 << 10;
+const MAX_UNSENT_GATED_BYTES: u32 = 16 << 10;
 
 pub struct AcceptedStream {
     /// It is dropped first, so that the descriptor is free when the table learns of the closure.
@@ -23,7 +22,6 @@ pub struct AcceptedStream {
     registration: Registration,
     pub(super) has_written: bool,
     has_unsent_limit: bool,
-    pause_timer: Option<Pin<Box<Sleep>>>,
 }
 
 struct Registration(ConnectionHandle);
@@ -40,7 +38,7 @@ impl From<TcpStream> for AcceptedStream {
         let has_data = rustix::net::recv(&socket, &mut [0], RecvFlags::PEEK).is_ok();
         let class = if has_data { ConnectionClass::Queued } else { ConnectionClass::Silent };
         let registration = Registration(ConnectionHandle::register_connection(class));
-        Self { socket, registration, has_written: false, has_unsent_limit: false, pause_timer: None }
+        Self { socket, registration, has_written: false, has_unsent_limit: false }
     }
 }
 
@@ -62,30 +60,26 @@ impl AcceptedStream {
 
     fn check_eviction(&self, is_writer: bool, context: &Context) -> io::Result<()> {
         if self.registration.0.poll_eviction(is_writer, context.waker()) {
-            if self.registration.0.is_reset() {
-                socket2::SockRef::from(&self.socket).set_linger(Some(Duration::ZERO))?;
-                return Err(io::Error::new(io::ErrorKind::ConnectionAborted, "reset with its bulk group"));
-            }
             return Err(io::Error::new(io::ErrorKind::ConnectionAborted, "evicted to admit another connection"));
         }
         Ok(())
     }
 
-    /// Is pending while the connection's [`super::BulkGroup`] is paused.
-    fn poll_pause_end(&mut self, context: &mut Context) -> Poll<()> {
-        loop {
-            let Some(pause_end) = self.registration.0.lock_membership().as_ref().map(Membership::get_pause_end) else {
-                return Poll::Ready(());
-            };
-            if !std::mem::replace(&mut self.has_unsent_limit, true) {
-                #[cfg(any(target_os = "linux", target_os = "android"))]
-                drop(socket2::SockRef::from(&self.socket).set_tcp_notsent_lowat(MAX_UNSENT_BULK_BYTES));
-            }
-            let Some(pause_end) = pause_end.filter(|&pause_end| pause_end > Instant::now()) else {
-                return Poll::Ready(());
-            };
-            ready!(self.pause_timer.insert(Box::pin(sleep_until(pause_end))).as_mut().poll(context));
+    fn poll_gated_write(&mut self, context: &mut Context, slices: &[IoSlice]) -> Poll<io::Result<usize>> {
+        let (mut gate, byte_count) =
+            (self.registration.0.lock_write_gate(), slices.iter().map(|slice| slice.len()).sum());
+        let Some(gate) = gate.as_mut().filter(|_| byte_count > 0) else {
+            return Pin::new(&mut self.socket).poll_write_vectored(context, slices);
+        };
+        if !std::mem::replace(&mut self.has_unsent_limit, true) {
+            #[cfg(any(target_os = "linux", target_os = "android"))]
+            drop(socket2::SockRef::from(&self.socket).set_tcp_notsent_lowat(MAX_UNSENT_GATED_BYTES));
         }
+        ready!(self.socket.poll_write_ready(context))?;
+        let slices = truncate_slices(slices, ready!(gate.poll_permit(context, byte_count))?);
+        let written_bytes = ready!(Pin::new(&mut self.socket).poll_write_vectored(context, &slices))?;
+        gate.record_write(written_bytes);
+        Poll::Ready(Ok(written_bytes))
     }
 
     /// Waits for the client's first byte, or for the end of the stream.
@@ -116,11 +110,10 @@ impl AsyncWrite for AcceptedStream {
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
         self.check_eviction(true, context)?;
-        ready!(self.poll_pause_end(context));
         if !std::mem::replace(&mut self.has_written, true) {
             self.registration.0.set_class(ConnectionClass::Anonymous);
         }
-        Pin::new(&mut self.socket).poll_write_vectored(context, slices)
+        self.poll_gated_write(context, slices)
     }
 
     fn is_write_vectored(&self) -> bool {

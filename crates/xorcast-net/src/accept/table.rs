@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use futures_util::task::AtomicWaker;
 use tokio::sync::Notify;
 
-use super::bulk::Membership;
+use super::WriteGate;
 
 /// What a connection is good for, least first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,7 +50,7 @@ type Table<T> = [BTreeMap<Key, T>; ConnectionClass::Active as usize];
 static TABLE: Mutex<Table<ConnectionHandle>> = Mutex::new([const { BTreeMap::new() }; _]);
 static CONNECTION_COUNT: AtomicU64 = AtomicU64::new(0);
 
-pub(super) fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("no holder of the connection table panics")
 }
 
@@ -62,11 +62,9 @@ pub struct ConnectionHandle(Arc<Connection>);
 struct Connection {
     /// `None` once the connection has closed. It is locked before [`TABLE`].
     entry: Mutex<Option<(ConnectionClass, Key)>>,
-    /// It is locked after `entry`, and before the state of its group.
-    membership: Mutex<Option<Membership>>,
+    /// It is locked after `entry`.
+    write_gate: Mutex<Option<Box<dyn WriteGate>>>,
     is_evicted: AtomicBool,
-    /// The eviction also discards the socket's unsent data.
-    is_reset: AtomicBool,
     /// Of the reader and the writer.
     wakers: [AtomicWaker; 2],
     closure: Notify,
@@ -77,9 +75,8 @@ impl ConnectionHandle {
         let key = (Instant::now(), CONNECTION_COUNT.fetch_add(1, Ordering::Relaxed));
         let connection = Self(Arc::new(Connection {
             entry: Mutex::new(Some((class, key))),
-            membership: Mutex::new(None),
+            write_gate: Mutex::new(None),
             is_evicted: AtomicBool::new(false),
-            is_reset: AtomicBool::new(false),
             wakers: Default::default(),
             closure: Notify::new(),
         }));
@@ -99,30 +96,14 @@ impl ConnectionHandle {
         table.get_mut(class as usize).map(|connections| connections.insert(*key, self.clone()));
     }
 
-    /// Replaces the connection's membership, unless it has closed. `create_membership` gets the connection's ID.
-    pub(super) fn join_bulk_group(&self, create_membership: impl FnOnce(u64) -> Membership) {
+    /// Replaces the gate of the connection's writes, unless the connection has closed.
+    pub fn set_write_gate(&self, gate: Option<Box<dyn WriteGate>>) {
         let entry = lock_mutex(&self.0.entry);
-        if let Some((_, (_, connection_id))) = *entry {
-            self.leave_bulk_group();
-            *self.lock_membership() = Some(create_membership(connection_id));
-        }
+        *self.lock_write_gate() = gate.filter(|_| entry.is_some());
     }
 
-    pub fn leave_bulk_group(&self) {
-        *self.lock_membership() = None;
-    }
-
-    pub(super) fn lock_membership(&self) -> MutexGuard<'_, Option<Membership>> {
-        lock_mutex(&self.0.membership)
-    }
-
-    pub(super) fn reset_connection(&self) {
-        self.0.is_reset.store(true, Ordering::Release);
-        self.signal_eviction();
-    }
-
-    pub(super) fn is_reset(&self) -> bool {
-        self.0.is_reset.load(Ordering::Acquire)
+    pub(super) fn lock_write_gate(&self) -> MutexGuard<'_, Option<Box<dyn WriteGate>>> {
+        lock_mutex(&self.0.write_gate)
     }
 
     fn signal_eviction(&self) {
@@ -140,7 +121,7 @@ impl ConnectionHandle {
         if let Some((class, key)) = lock_mutex(&self.0.entry).take() {
             lock_mutex(&TABLE).get_mut(class as usize).map(|connections| connections.remove(&key));
         }
-        self.leave_bulk_group();
+        self.set_write_gate(None);
         self.0.closure.notify_one();
     }
 

@@ -3,6 +3,7 @@
 mod cluster;
 mod failover;
 mod fixture;
+mod placement;
 mod reachability;
 mod read_failures;
 mod scheduling;

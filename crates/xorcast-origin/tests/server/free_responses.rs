@@ -11,7 +11,7 @@ use crate::delivery::format_fill_path;
 
 /// Starts 24 free fills of 960 kB, and awaits `end_placement` before it reads them. Returns whether the complete
 /// responses have exceeded the cap.
-pub async fn is_cap_exceeded_after(end_placement: impl AsyncFnOnce(&Cluster)) -> bool {
+async fn is_cap_exceeded_after(end_placement: impl AsyncFnOnce(&Cluster)) -> bool {
     let cluster = Cluster::start(1).await;
     let (clip, pieces) = (cluster.upload_clip(1_000_000).await, Vec::from_iter(0..2500));
     let url = cluster.format_url(0, &format_fill_path(&clip.hash, &pieces));
@@ -32,6 +32,31 @@ pub async fn is_cap_exceeded_after(end_placement: impl AsyncFnOnce(&Cluster)) ->
 #[tokio::test]
 async fn fills_from_the_placement_end_or_stay_under_the_cap_in_a_match() {
     assert!(!is_cap_exceeded_after(Cluster::set_live_phase).await, "fills from the placement exceed the cap");
+}
+
+#[tokio::test]
+async fn fills_from_the_placement_end_or_stay_under_the_cap_without_the_replicas() {
+    let stop_replicas = async |cluster: &Cluster| {
+        cluster.state.lock().unwrap().policies.fill(None);
+        wait_until(async || cluster.get_phase(0).await.is_none()).await;
+    };
+    assert!(!is_cap_exceeded_after(stop_replicas).await, "fills exceed the cap of an origin without replicas");
+}
+
+#[tokio::test]
+async fn fills_in_the_placement_keep_to_the_link_rate_outside_the_cap() {
+    let mut cluster = Cluster::start(1).await;
+    let (clip, pieces) = (cluster.upload_clip(1_000_000).await, Vec::from_iter(0..2500));
+    cluster.stop_origin(0).await;
+    let options = xorcast_origin::OriginOptions { link_mbit_s: Some(16.0), ..cluster.build_options(0) };
+    let _origin = xorcast_origin::OriginServer::start(options).unwrap();
+    wait_until(async || cluster.get_phase(0).await.is_some()).await;
+    let start = Instant::now();
+    let download = async |_| cluster.create_fill_client().download_pieces(&clip.hash, &pieces, None).await.unwrap();
+    let bodies = join_all((0..4).map(download)).await;
+    assert!(start.elapsed().as_secs_f64() > 4.0 * 960e3 / 2e6, "the fills have taken only {:?}", start.elapsed());
+    assert!(bodies.iter().all(|body| *body == clip.encode_pieces(&pieces)));
+    assert!(cluster.read_egress_log(0).is_empty());
 }
 
 #[tokio::test]

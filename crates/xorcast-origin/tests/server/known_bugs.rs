@@ -7,7 +7,6 @@ use xorcast_origin_client::protocol::MAX_RESPONSE_BYTES;
 use xorcast_proto::{OriginResponse, PieceIndex};
 
 use crate::cluster::*;
-use crate::free_responses::is_cap_exceeded_after;
 
 #[tokio::test]
 #[should_panic(expected = "known bug: stalled readers exceed the cap")]
@@ -35,18 +34,4 @@ async fn stalled_readers_stay_under_the_cap_when_they_resume() {
     }
     // The cap is 1 MB/s, and the phones' own sockets hold less than 2 MB in total.
     assert!(start.elapsed() > Duration::from_secs(4), "known bug: stalled readers exceed the cap");
-}
-
-/// journal/bugs/free-fills-outlast-kickoff.md
-#[tokio::test]
-#[should_panic(expected = "known bug: fills exceed the cap of an origin without replicas")]
-async fn fills_from_the_placement_end_or_stay_under_the_cap_without_the_replicas() {
-    let stop_replicas = async |cluster: &Cluster| {
-        cluster.state.lock().unwrap().policies.fill(None);
-        wait_until(async || cluster.get_phase(0).await.is_none()).await;
-    };
-    assert!(
-        !is_cap_exceeded_after(stop_replicas).await,
-        "known bug: fills exceed the cap of an origin without replicas"
-    );
 }

@@ -29,7 +29,7 @@ pub struct Arguments {
     #[arg(long, default_value_t = DEFAULT_RETENTION.as_secs() / 3600)]
     #[arg(value_parser = clap::value_parser!(u64).range(2..=1_000_000))]
     retention_hours: u64,
-    /// What this origin's link carries, if that is less than the cap. The other origins get the rest.
+    /// What this origin's link carries. It limits its part of the cap, and the fills of the placement phase.
     #[arg(long, value_parser = parse_link_rate)]
     link_mbit_s: Option<f64>,
 }

@@ -1,0 +1,89 @@
+//! Writes of responses that began in the placement phase, beside fetches and after that phase.
+
+use xorcast_origin_core::*;
+use xorcast_proto::*;
+
+use crate::fixture::*;
+
+const WRITE_BYTES: u64 = 50_000;
+
+/// The time and size of each permit or message.
+#[derive(Default)]
+struct Egress {
+    writes: Vec<(Timestamp, u64)>,
+    fetches: Vec<(Timestamp, u64)>,
+}
+
+/// Runs ten connections that write as often as they may, up to once per millisecond, for 60 s. A rescue of 100 kB
+/// arrives every `fetch_interval_ms`.
+fn simulate_writes(link_bytes_per_second: Option<f64>, fetch_interval_ms: u64, kickoff_ms: u64) -> Egress {
+    let config = OriginConfig { link_bytes_per_second, connection_window_bytes: None, ..create_config(0, 1) };
+    let (mut origin, mut egress) = (start_origin(START, config), Egress::default());
+    let (mut outputs, mut unsent_bytes) = (Vec::new(), [0; 10]);
+    for elapsed_ms in 0..60_000 {
+        let now = get_time(elapsed_ms);
+        origin.set_placement(now, elapsed_ms < kickoff_ms);
+        if elapsed_ms % fetch_interval_ms == 0 {
+            let grant = sign_grant(create_grant(elapsed_ms, 100, Priority::Rescue, now));
+            let request = verify_fetch(elapsed_ms, grant, query_pieces(0..100));
+            origin.handle_request(now, ConnectionId(10 + elapsed_ms), request, &mut outputs);
+        }
+        for (index, byte_count) in (0..).zip(&mut unsent_bytes).filter(|(_, byte_count)| **byte_count == 0) {
+            *byte_count = WRITE_BYTES;
+            origin.handle_write(now, ConnectionId(index), WRITE_BYTES, &mut outputs);
+        }
+        if origin.next_timeout().is_some_and(|time| time <= now) {
+            origin.handle_timeout(now, &mut outputs);
+        }
+        for output in outputs.drain(..) {
+            match output {
+                OriginOutput::SendFill { connection, byte_count, .. } => {
+                    unsent_bytes[connection.0 as usize] -= byte_count;
+                    egress.writes.push((now, byte_count));
+                }
+                output => egress.fetches.push((now, output.charged_bytes())),
+            }
+        }
+    }
+    egress
+}
+
+fn sum_bytes(sends: &[(Timestamp, u64)]) -> u64 {
+    sends.iter().map(|(_, byte_count)| byte_count).sum()
+}
+
+#[test]
+fn writes_get_what_fetches_leave_of_the_link() {
+    let Egress { mut writes, fetches } = simulate_writes(Some(2e6), 200, u64::MAX);
+    assert!(sum_bytes(&fetches) > 30_000_000);
+    writes.extend(fetches);
+    writes.sort();
+    assert!(sum_bytes(&writes) > 70_000_000, "{} bytes in 60 s", sum_bytes(&writes));
+    assert!(find_peak_bytes(&writes) <= 2_000_000);
+}
+
+#[test]
+fn writes_yield_while_fetches_use_the_whole_cap() {
+    let Egress { writes, fetches } = simulate_writes(None, 100, u64::MAX);
+    assert!(sum_bytes(&fetches) > 58_000_000);
+    assert_eq!(writes, []);
+}
+
+#[test]
+fn writes_on_a_link_of_unknown_rate_get_the_time_between_fetches() {
+    let max_bytes = 60_000 * 10 * WRITE_BYTES;
+    for (fetch_interval_ms, expected_percent) in [(10_000, 97..99), (1000, 78..81), (200, 15..50)] {
+        let percent = 100 * sum_bytes(&simulate_writes(None, fetch_interval_ms, u64::MAX).writes) / max_bytes;
+        assert!(expected_percent.contains(&percent), "{percent}% with a fetch every {fetch_interval_ms} ms");
+    }
+}
+
+#[test]
+fn waiting_and_later_writes_are_under_the_cap_after_the_placement() {
+    let Egress { mut writes, fetches } = simulate_writes(Some(4e6), 1000, 10_500);
+    writes.extend(fetches);
+    writes.retain(|&(time, _)| time >= get_time(10_500));
+    writes.sort();
+    assert!(sum_bytes(&writes) > 47_000_000);
+    assert!(find_peak_bytes(&writes) <= CAP_BYTES_PER_SECOND);
+}
