@@ -116,5 +116,5 @@ phone's attempts at two origins now both get data. Forty `random` schedules with
 - An origin redirected its phones 100 ms after its quorum had lapsed. At a load average of 130 on 20 cores, three tests got `Unavailable` from origins that had
   only been descheduled. The wait is now 200 ms of rounds, in which a pause counts as one round.
 
-**Not done.** Fills in `placement` still bypass the pacer, and `--link-mbit-s` does not limit them. `xorcast run` and `simulate` cannot limit an origin's link.
+**Not done.** `xorcast run` and `simulate` cannot limit an origin's link.
 `status` infers an unreachable origin only from fetches, no longer from fills.
