@@ -8,8 +8,6 @@ The testers' scripts that these files mention are not in the repository.
 
 - [The playlist of an MPEG-TS clip from an earlier release is partly an estimate during the download](bugs/earlier-transport-stream-estimate.md)
 - [Replicas that have all lost their disks serve an empty cluster until an origin answers](bugs/empty-replicas-serve-before-origins.md)
-- [Requests that are accepted during the fill in `placement` can be late](bugs/fills-delay-accepted-requests.md)
-- [Fills that began in `placement` stay outside the cap after `phase live`](bugs/free-fills-outlast-kickoff.md)
 - [A seek in an MPEG-TS clip with open groups of pictures hangs](bugs/open-gop-seek-hangs.md)
 - [Overdue requests of slow phones make every cell refuse](bugs/overdue-request-blocks-admission.md)
 - [A phone's own fill makes its accepted request late](bugs/own-fill-delays-request.md)
@@ -28,6 +26,7 @@ The testers' scripts that these files mention are not in the repository.
 The manual states these, and their tests keep their assertions.
 
 - [Accepted requests are late when all replicas suddenly starve](bugs/all-replicas-starved.md)
+- [Requests that are accepted during the fill in `placement` can be late](bugs/fills-delay-accepted-requests.md)
 - [Two full fault tests with mass crashes fail on four cores](bugs/mass-crash-delays-refusals.md)
 - [A phone whose opt-out is still in the network gets orders](bugs/order-after-opt-out.md)
 - [Eight overloaded workloads serve less than their tests' first floors](bugs/overloaded-workload-shares.md)
@@ -138,6 +137,7 @@ The manual states these, and their tests keep their assertions.
 - [After a partition of the planner, requests that have ended count as open](bugs/former-planner-reopens-requests.md)
 - [A forward step of the servers' clocks made the open requests late](bugs/forward-clock-step-delays-requests.md)
 - [A sharer transmitted for up to 10 s after its data directory was deleted](bugs/frames-after-directory-deletion.md)
+- [Fills that began in `placement` stay outside the cap after `phase live`](bugs/free-fills-outlast-kickoff.md)
 - [On a full disk, a lower quota freed no space](bugs/full-disk-blocks-eviction.md)
 - [Requests were late without a fault when no relay buffer was free](bugs/full-relay-buffers.md)
 - [Nearly full sharers delete requested copies together](bugs/full-sharers-delete-requested-copies.md)
