@@ -12,7 +12,7 @@ Suspicions of independent model testers and developers that no test has confirme
 | Replicas | Whether the code keeps every documented contract of openraft and redb |
 | Start time | The slowest starts of one real cell were [slower than with 0.3.0](cost-of-fixes.md). One candidate: sharers sync their upload counts, and a test's phones share one disk. An announced prefix blocked for over 1 s in several runs on a busy machine |
 | Phones | Swift's `fetchClip` and `openStream` cannot be cancelled, because UniFFI forwards no cancellation. After repeated restarts, phones once stayed off one replica for over 20 s. A torn `index.copy` may block an eviction on a full disk |
-| Origins | An upload reserves its `Content-Length` at once. |
+| Origins | An upload reserves its `Content-Length` at once. `status` can miss that all phones are cut off from one origin, and small clips take longer at long round trips than with 0.4.0 ([measurements](reproductions.md)) |
 | API | A client that trickles a body holds its memory. |
 | Tests | Only a tester's script covers the coordinator's detection of a lost phone connection. No test covers the timer that retries a failed compaction |
 | Busy hosts | On busy cores, a tester saw a refusal after 3.04 s, and orders up to 1.2 s after an opt-out. None was traced |

@@ -1,0 +1,46 @@
+# The testers' reproductions after the redesign
+
+**Problem.** Protocol 5, restores by replay, the allocation, moves and the shares of the cap replaced mechanisms that over 100 reproductions of earlier bugs exercise.
+An independent model tester ran them on real processes, on two cores, at 3ee0f213. Of the 118, 111 ran again at de6d60bb, with the same exit statuses.
+
+| Scripts | Pass | Fail |
+| --- | --- | --- |
+| Lost data and wrong answers of 0.4.0, and the power failure | 8 | 0 |
+| Earlier bugs with a report | 69 | 2 |
+| Older fixed bugs | 29 | 0 |
+| Refusals and outages of 0.4.0: DNS, IPv6, multicast, snapshots, suspended apps, congestion and retries | 10 | 0 |
+
+Both failures also occur with 0.4.0. `simulated_late_requests` fails the same four of its ten workloads. `opted_out_phone_is_scheduled` has 11 and 13 orders that cross an opt-out, against 17, and no frame.
+The power failure also passes without one origin, and with four of five replicas. Requests are accepted 6.3 to 8.5 s after the boot. The four or five requests that the 30 s outage interrupts are late.
+
+Not run: the swipe feed, the two scripts for local clips without a majority, and the scripts' controls.
+
+## Adapted setups
+
+Each copy keeps its assertion.
+
+| Scripts | Change | Reason |
+| --- | --- | --- |
+| `lease_holder_lacks_clip`, `full_origin_disk_strands_request`, `origin_catalog_stuck_on_partitioned_replica` | `--allow-single-copy` | [As in 0.4.0](bugs/publication-with-one-copy.md) |
+| The first two of these | Phone 2 requests the clip | The first origin of phone 1 is now origin 1, which has the clip, so the scripts passed without their trigger |
+| `stalled_replica_disk_refuses_requests` | The planner is a follower, and the script reads `/v1/replica-status` | [As in 0.4.0](bugs/stalled-replica-disk.md) |
+| `revoked_phone_keeps_fetching` | A client of protocol 5 | It spoke protocol 3, so its setup also fails with 0.4.0 |
+| The seven scripts of the 71 that restore a backup, `restore_revives_revoked_token` and `restore_stops_origins` | `--accept-data-loss`. Where needed, they copy the rewritten cluster.toml, or confirm with a recovery token | `restore` refuses a backup that lacks archived writes |
+| `peering_off_then_takeover_late`, `peering_off_then_takeover_is_late` | `--no-wait` | The takeover must follow the command at once |
+| `key_rotation_doubles_demand`, `keys_retire_strands_accepted_requests` | They close the match around the command | Keys no longer change in `live` |
+| `transport_stream_playlist_after_replacement`, and the load harness | `--allow-shorter` | Their replacements do not prove their end |
+| `slow_dns_prevents_election` | It closes the followers' idle connections | The original waits 625 s for that |
+
+**Passes that proved little.** Three scripts restore a backup on one replica while the others run. `restore` now refuses that, so they only show that an empty replica catches up.
+Two variants bring the other history back, and pass. In `older_backup_overrides_newer_replicas --stop-all`, the restore succeeds, and its replica cannot vote.
+`pre_restore_state_rejoins` got an option that returns a data directory from before the restore. `restored_replica_diverges` has no such variant.
+
+## Worse than 0.4.0, in scripts that pass
+
+Nine scripts with deadlines also ran once with 0.4.0. Both differences below occurred in both runs of the new code, and remain.
+
+- With all phones cut off from origin 0 under load, `status` no longer reports that. An origin now records a failover only when the phone connects, and dates it 0.9 s back,
+  which is probably before the last contact with origin 0. Only the warning uses that time.
+- With a round trip of 600 ms, a lone request for 2 MB takes 12.3 s instead of 6.1 s. In one run each, 4 MB took 14.3 s instead of 11.1 s, and 20 and 100 MB took as long as before. The cause was not traced.
+
+The two scripts that cut origin 0 off accepted 75 to 82% of their requests in two runs each, against 83 and 88% in one run each with 0.4.0. That may be noise.
