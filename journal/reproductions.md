@@ -11,7 +11,7 @@ An independent model tester ran them on real processes, on two cores, at 3ee0f21
 | Refusals and outages of 0.4.0: DNS, IPv6, multicast, snapshots, suspended apps, congestion and retries | 10 | 0 |
 
 Both failures also occur with 0.4.0. `simulated_late_requests` fails the same four of its ten workloads. `opted_out_phone_is_scheduled` has 11 and 13 orders that cross an opt-out, against 17, and no frame.
-The power failure also passes without one origin, and with four of five replicas. Requests are accepted 6.3 to 8.5 s after the boot. The four or five requests that the 30 s outage interrupts are late.
+The power failure also passes without one origin, and with four of five replicas. Requests are accepted 6.3 to 8.5 s after the boot. The four to six requests that the 30 s outage interrupts are late.
 
 Not run: the swipe feed, the two scripts for local clips without a majority, and the scripts' controls.
 
