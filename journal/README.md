@@ -1,19 +1,21 @@
 # Journal
 
 Each file of `bugs/` has one bug's finder, cause, fix and test; the other files record design decisions. This page lists every bug found
-since 0.3.0 by its state. An open bug has a test that is expected to fail. [leads.md](leads.md) lists the suspicions that nobody has examined.
+since 0.3.0 by its state. An open bug has a test that is expected to fail, unless its file says otherwise. [leads.md](leads.md) lists the suspicions that nobody has examined.
 The testers' scripts that these files mention are not in the repository.
 
 ## Open
 
 - [The playlist of an MPEG-TS clip from an earlier release is partly an estimate during the download](bugs/earlier-transport-stream-estimate.md)
 - [Replicas that have all lost their disks serve an empty cluster until an origin answers](bugs/empty-replicas-serve-before-origins.md)
+- [Requests that are accepted during the fill in `placement` can be late](bugs/fills-delay-accepted-requests.md)
 - [A seek in an MPEG-TS clip with open groups of pictures hangs](bugs/open-gop-seek-hangs.md)
 - [Overdue requests of slow phones make every cell refuse](bugs/overdue-request-blocks-admission.md)
 - [A phone's own fill makes its accepted request late](bugs/own-fill-delays-request.md)
 - [Poster reads make an accepted request late](bugs/posters-delay-accepted-request.md)
 - [Relays with slow transmitters make requests late](bugs/relay-with-slow-radio.md)
 - [Slow and damaged storage can still be accepted as a cache hit](bugs/slow-cache-check-without-readmission.md)
+- [On unequal links, a cell's fault can make requests late](bugs/slow-links-with-cell-fault.md)
 - [With a small quota, a season ends with fewer rebuildable clips than a fresh venue has](bugs/small-quota-season-loses-coverage.md)
 - [Phones that resume reading together get their buffered data above the cap](bugs/stalled-readers-exceed-cap.md)
 - [Requests are late when stalls coincide with a sharer loss at its limit](bugs/stalls-with-tolerated-sharer-loss.md)
@@ -26,10 +28,10 @@ The testers' scripts that these files mention are not in the repository.
 The manual states these, and their tests keep their assertions.
 
 - [Accepted requests are late when all replicas suddenly starve](bugs/all-replicas-starved.md)
-- [Requests that are accepted during the fill in `placement` can be late](bugs/fills-delay-accepted-requests.md)
 - [Two full fault tests with mass crashes fail on four cores](bugs/mass-crash-delays-refusals.md)
 - [A phone whose opt-out is still in the network gets orders](bugs/order-after-opt-out.md)
 - [Eight overloaded workloads serve less than their tests' first floors](bugs/overloaded-workload-shares.md)
+- [After a reboot of all replicas on earlier disk images, the old state is served while the origins are down](bugs/rollback-without-origins.md)
 - [From a round trip of 400 ms between all replicas, requests are refused](bugs/slower-replica-links-refuse-requests.md)
 - [Without an outage reserve, requests are late when a small cell loses nearly all of its sharers](bugs/small-cell-sharer-loss.md)
 - [The origin sends the pieces of a tail clip that an unfinished cache lacks](bugs/warm-up-of-tail-clips.md)
@@ -359,7 +361,6 @@ The manual states these, and their tests keep their assertions.
 - [After a rollback that lost only placement records, running phones never reported again](bugs/rollback-forgets-phones.md)
 - [A rollback revived a token that an origin listed as revoked](bugs/rollback-revives-revocation.md)
 - [After a rollback of all replicas, the unconfirmed cluster gave phones the old catalog](bugs/rollback-serves-phones.md)
-- [After a reboot of all replicas on earlier disk images, the old state is served while the origins are down](bugs/rollback-without-origins.md)
 - [A rollout after a replica's crash loop made requests late](bugs/rollout-after-crash-loop-is-late.md)
 - [In `placement`, a rollout without a replacement waited for an idle cluster, and refused nothing](bugs/rollout-without-replacement-never-idle.md)
 - [After a restore as root, a directory that was moved back counted as current](bugs/root-restore-resets-counter.md)

@@ -1,6 +1,6 @@
 # Requests that are accepted during the fill in `placement` can be late
 
-State: limit. It remains at an origin without `--link-mbit-s`, as the [manual](../../docs/origin.md#the-cap) states.
+State: open. It remains at an origin without `--link-mbit-s`, which is the default. No test shows that remainder.
 
 An independent model tester (core) found this with 77 filling phones, a cap of 3 Mbit/s, and two origins with links of 6 Mbit/s. Three accepted requests took 42 to 71 s.
 Without the fill, or with the same fill in `live`, they took at most 7.8 s.

@@ -1,6 +1,6 @@
 # After a reboot of all replicas on earlier disk images, the old state is served while the origins are down
 
-State: fixed
+State: limit. What can be fixed is fixed, and the manual states the remainder.
 
 A model developer noted it with [the fix for running origins](rollback-serves-phones.md). Until an origin that remembers the loss runs, the cluster lists taken-down clips and
 accepts revoked tokens. [The cases that leave evidence](replaced-directories-serve.md) are fixed. Two remain: a rollback below the file system together with a reboot,

@@ -87,3 +87,14 @@ fn slow_phone_without_a_radio_is_refused_or_served_in_time() {
         panic!("known bug: an unmeasured link is accepted without a radio:\n{report}");
     }
 }
+
+/// journal/bugs/slow-links-with-cell-fault.md
+#[test]
+#[should_panic(expected = "known bug: slow links with a cell's fault")]
+fn fault_of_a_cell_makes_no_request_late_on_unequal_links() {
+    let has_failed = [15000051, 15000060, 15000088, 15000128].into_par_iter().any(|seed| {
+        let options = GeneratorOptions::from_seeded_preset(Preset::RandomLinks, seed);
+        test_fault_schedule(&options, true).unwrap().is_some()
+    });
+    assert!(!has_failed, "known bug: slow links with a cell's fault make requests late");
+}

@@ -318,6 +318,12 @@ fn stall_reserve_costs_a_saturated_origin_no_requests() {
 }
 
 #[test]
+#[should_panic(expected = "known bug: overloaded workloads miss their target shares")]
+fn saturated_origin_meets_its_first_floor_without_the_stall_reserve() {
+    assert_target_share([remove_stall_reserve(build_saturated_origin_workload(4391))], 0.37);
+}
+
+#[test]
 fn republishing_during_the_burst_makes_no_request_late() {
     (1..=4).into_par_iter().for_each(|seed| {
         let demo = GeneratorOptions::from_preset(Preset::Demo);
