@@ -133,3 +133,14 @@ None broke another promise.
 `xorcast workload stress --preset random-combinations --seed 4000302 --count 1` has one cell of 20 phones, 50 Mbit/s of origin and no outage reserve.
 Opt-outs between 2.7 and 3.6 s leave 3 sharers, where `tolerated_sharer_loss` counts on 4. The three late requests were accepted before 1.7 s.
 With `simulate --set tolerated_cell_outages=1` nothing is late, because nothing is served.
+
+## After the redesigns of restores, allocation, links and the cap
+
+Forty simulated cells, on the same files, one seed each. The new code is d2517ea3.
+
+| Workload | 0.4.0: served, coded, startup p99 | New |
+| --- | --- | --- |
+| Reference, seed 27001 | 87.7%, 77.2%, 0.40 s | 87.7%, 77.0%, 0.39 s |
+| `unforecast --first-half-s 90`, seed 27002 | 84.5%, 52.4%, 0.59 s | 84.3%, 51.3%, 0.61 s |
+
+The coded share of `unforecast` has fallen by 1 to 2 points on two seeds; the cause is not isolated.

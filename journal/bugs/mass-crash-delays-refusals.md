@@ -22,7 +22,14 @@ One run each, on four private cores of a busy machine:
 
 Of the 519 frames, 437 preceded the library's opt-out. The other 82 had left their phone before it, and waited in the starved radio process, which read that phone's purge 1 s late.
 
-**Not known.** The seven late requests of the third run were not traced, because its request records were not kept. The first was due 5 s after the restart of 302 phones.
-The records of the [full venue](../full-venue-runs.md) lack the new times, so its frames after opt-outs cannot be classified.
+**The late requests.** The third run used a build with an unoptimized executable and harness. Two more runs of such a build had 9 and 18 late requests. In the second, all three buses idle from the restart of 302 phones on,
+for 6 s, while the replicas share the four cores with them: the [starvation of all replicas](all-replicas-starved.md). The same workload under `xorcast run`, with release builds on four cores:
+
+| Build | Runs | Buses below half of their rate | Served | Late requests |
+| --- | --- | --- | --- | --- |
+| 0.4.0 | 2 | 5 s, 4 s | 73.4%, 72.6% | 0 |
+| 804396a1 | 2 | 4 s, 4 s | 73.0%, 73.9% | 0 |
+
+**Not known.** The records of the [full venue](../full-venue-runs.md) lack the new times, so its frames after opt-outs cannot be classified.
 
 **Tests.** Those two, which CI does not run.
