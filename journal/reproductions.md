@@ -1,7 +1,7 @@
 # The testers' reproductions after the redesign
 
 **Problem.** Protocol 5, restores by replay, the allocation, moves and the shares of the cap replaced mechanisms that over 100 reproductions of earlier bugs exercise.
-An independent model tester ran them on real processes, on two cores, at 3ee0f213. Of the 118, 111 ran again at de6d60bb, with the same exit statuses.
+An independent model tester ran them on real processes, on two cores, at 3ee0f213. Of the 118, 111 ran again at de6d60bb, and 112 at eee142f0, with the same exit statuses.
 
 | Scripts | Pass | Fail |
 | --- | --- | --- |
@@ -10,7 +10,7 @@ An independent model tester ran them on real processes, on two cores, at 3ee0f21
 | Older fixed bugs | 29 | 0 |
 | Refusals and outages of 0.4.0: DNS, IPv6, multicast, snapshots, suspended apps, congestion and retries | 10 | 0 |
 
-Both failures also occur with 0.4.0. `simulated_late_requests` fails the same four of its ten workloads. `opted_out_phone_is_scheduled` has 11 and 13 orders that cross an opt-out, against 17, and no frame.
+Both failures also occur with 0.4.0. `simulated_late_requests` fails the same four of its ten workloads. `opted_out_phone_is_scheduled` has 11 to 13 orders that cross an opt-out, against 17, and no frame.
 The power failure also passes without one origin, and with four of five replicas. Requests are accepted 6.3 to 8.5 s after the boot. The four to six requests that the 30 s outage interrupts are late.
 
 Not run: the swipe feed, the two scripts for local clips without a majority, and the scripts' controls.
@@ -37,7 +37,7 @@ Two variants bring the other history back, and pass. In `older_backup_overrides_
 
 ## Worse than 0.4.0, in scripts that pass
 
-Nine scripts with deadlines also ran once with 0.4.0. Both differences below occurred in both runs of the new code, and remain.
+Nine scripts with deadlines also ran once with 0.4.0. Both differences below occurred in all three runs of the new code, and remain.
 
 - With all phones cut off from origin 0 under load, `status` no longer reports that. An origin now records a failover only when the phone connects, and dates it 0.9 s back,
   which is probably before the last contact with origin 0. Only the warning uses that time.
