@@ -37,10 +37,10 @@ Two variants bring the other history back, and pass. In `older_backup_overrides_
 
 ## Worse than 0.4.0, in scripts that pass
 
-Nine scripts with deadlines also ran once with 0.4.0. Both differences below occurred in all three runs of the new code, and remain.
+Nine scripts with deadlines also ran once with 0.4.0. Both differences below remain.
 
-- With all phones cut off from origin 0 under load, `status` no longer reports that. An origin now records a failover only when the phone connects, and dates it 0.9 s back,
-  which is probably before the last contact with origin 0. Only the warning uses that time.
-- With a round trip of 600 ms, a lone request for 2 MB takes 12.3 s instead of 6.1 s. In one run each, 4 MB took 14.3 s instead of 11.1 s, and 20 and 100 MB took as long as before. The cause was not traced.
+- With all phones cut off from origin 0 under load, `status` reported that in only one of three runs. An origin now records a failover only when the phone connects, and dates it 0.9 s back,
+  which probably can be before the last contact with origin 0. Only the warning uses that time.
+- With a round trip of 600 ms, a lone request for 2 MB takes 12.2 to 12.3 s in three runs, instead of 6.1 s. In one run each, 4 MB took 14.3 s instead of 11.1 s, and 20 and 100 MB took as long as before. The cause was not traced.
 
 The two scripts that cut origin 0 off accepted 75 to 82% of their requests in two runs each, against 83 and 88% in one run each with 0.4.0. That may be noise.
