@@ -13,7 +13,7 @@ use xorcast_net::{Address, ClusterConfig, ConfigError, ConnectError, Connector, 
 use xorcast_proto::timing::{ORIGIN_IDLE_TIMEOUT, ORIGIN_KEEPALIVE_INTERVAL};
 use xorcast_proto::{OriginRequest, OriginResponse};
 
-use self::transfer_meter::{SocketActivity, TransferMeter};
+use self::transfer_meter::{ResponseTimer, SocketActivity, TransferMeter};
 use crate::protocol::MAX_RESPONSE_BYTES;
 
 /// A connection with this many unsent requests is closed.
@@ -159,8 +159,7 @@ async fn run_connection(
         Ok(())
     };
     let read_responses = async {
-        // The time of the last read, if that has completed no response.
-        let mut incomplete_at = None;
+        let mut timer = ResponseTimer::default();
         activity.take_byte_count();
         loop {
             tokio::select! {
@@ -170,11 +169,7 @@ async fn run_connection(
                 () = tokio::time::sleep(ORIGIN_IDLE_TIMEOUT) => return Ok(()),
             }
             let (byte_count, mut response) = (activity.take_byte_count(), reader.take_buffered()?);
-            // The bytes of a response's first read have arrived at an unknown time, unless they are all of it.
-            if incomplete_at.is_some() || matches!(response, Some(OriginResponse::Symbols { .. })) {
-                meter.record_read(byte_count, incomplete_at);
-            }
-            incomplete_at = response.is_none().then(Instant::now);
+            meter.add_transfer(timer.record_read(Instant::now(), byte_count, response.as_ref()));
             loop {
                 let is_last = response.is_none();
                 reporter.send_response(response).await?;

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use tokio::sync::Notify;
+use xorcast_proto::OriginResponse;
 
 /// The bytes that have arrived on one socket. TLS hides them until a record of up to 16 kB is complete.
 #[derive(Default)]
@@ -33,15 +34,44 @@ impl SocketActivity {
     }
 }
 
+/// Times the responses of one connection. Taking one socket read's bytes out of TLS can need several reads.
+#[derive(Default)]
+pub(crate) struct ResponseTimer {
+    /// While a response is incomplete, the time of its last bytes.
+    incomplete_at: Option<Instant>,
+    /// The bytes of its first socket read, until more arrive. They have taken an unknown time, unless they are all of it.
+    first_byte_count: u64,
+}
+
+impl ResponseTimer {
+    /// Takes a read that has found `byte_count` new bytes on the socket, and has completed `response`.
+    /// Returns the bytes whose time is now known, and that time.
+    pub fn record_read(&mut self, now: Instant, byte_count: u64, response: Option<&OriginResponse>) -> (u64, Duration) {
+        let mut transfer = (0, Duration::ZERO);
+        match self.incomplete_at {
+            None => *self = Self { incomplete_at: Some(now), first_byte_count: byte_count },
+            Some(time) if byte_count > 0 => {
+                transfer = (byte_count, now - time);
+                *self = Self { incomplete_at: Some(now), first_byte_count: 0 };
+            }
+            Some(_) => {}
+        }
+        if let Some(response) = response {
+            let Self { first_byte_count, .. } = std::mem::take(self);
+            transfer.0 += if matches!(response, OriginResponse::Symbols { .. }) { first_byte_count } else { 0 };
+        }
+        transfer
+    }
+}
+
 /// The bytes and the time of the transfers that the client has not reported yet.
 #[derive(Default)]
 pub(crate) struct TransferMeter(Mutex<(u64, Duration)>);
 
 impl TransferMeter {
-    /// `previous_read_at` is present if a response has been incomplete since then.
-    pub fn record_read(&self, byte_count: u64, previous_read_at: Option<Instant>) {
+    pub fn add_transfer(&self, (byte_count, duration): (u64, Duration)) {
         let mut totals = self.0.lock().expect("no holder of the totals panics");
-        *totals = (totals.0 + byte_count, totals.1 + previous_read_at.map_or(Duration::ZERO, |time| time.elapsed()));
+        *totals = (totals.0 + byte_count, totals.1 + duration);
     }
 
     pub fn take_totals(&self) -> Option<(u64, Duration)> {

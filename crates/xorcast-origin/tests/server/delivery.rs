@@ -192,3 +192,17 @@ async fn second_origin_serves_while_the_first_is_down_and_after_its_restart() {
     cluster.assert_pieces_are_served(0, &clip, &pieces).await;
     cluster.assert_pieces_are_served(1, &clip, &pieces).await;
 }
+
+/// journal/bugs/fast-link-never-measured.md
+#[tokio::test]
+async fn response_that_arrives_in_one_socket_read_measures_the_link() {
+    let cluster = Cluster::start(1).await;
+    let (clip, mut client) = (cluster.upload_clip(400_000).await, cluster.create_fetch_client());
+    // More than the reader takes out of TLS at once, and less than the socket's first read.
+    client.send_request(0, cluster.build_fetch(&clip, &Vec::from_iter(0..8)));
+    let is_data = |event: &FetchEvent| {
+        matches!(event, FetchEvent::Response { response: xorcast_proto::OriginResponse::Symbols { .. }, .. })
+    };
+    tokio::time::timeout(TIMEOUT, async { while !is_data(&client.receive_event().await) {} }).await.unwrap();
+    assert!(client.take_transfer_totals().is_some(), "the client has timed no byte");
+}
