@@ -144,3 +144,5 @@ Forty simulated cells, on the same files, one seed each. The new code is d2517ea
 | `unforecast --first-half-s 90`, seed 27002 | 84.5%, 52.4%, 0.59 s | 84.3%, 51.3%, 0.61 s |
 
 The coded share of `unforecast` has fallen by 1 to 2 points on two seeds; the cause is not isolated.
+
+At 804396a1, seeds 27100000 to 27100499 of each of the six `random` presets pass, 3,000 in all.

@@ -54,7 +54,7 @@ Unequal links thus cost 4.6 points against a target of 3, the slow links 1.3 aga
 Of 150 seeds, `random` passes all and `random-links` 140. The other ten have a cell's outage, slowdown or opt-out, and late requests that `slow_link_count` does not cover. They were not examined further;
 in earlier seeds, such requests had been accepted during the fault, or had links that were about as fast as their remainder needed.
 
-Real processes, one run each: a cell of `crowd` with 1,000 phones, 100 clips and 188 requests, at scale 200 on four cores, served 63.8% against the simulator's 65.4%; 200 phones served 84.0% against 81.3%. Both kept every promise.
+Real processes, one run each, before [the fix for fast links](bugs/fast-link-never-measured.md): a cell of `crowd` with 1,000 phones, 100 clips and 188 requests, at scale 200 on four cores, served 63.8% against the simulator's 65.4%; 200 phones served 84.0% against 81.3%. Both kept every promise.
 
 ## Not done
 

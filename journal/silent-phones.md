@@ -25,6 +25,9 @@ control opts the same phones out instead, which leaves the same sharers. Each ro
 
 On real processes, one run each, the two cases above now serve 100% (186 of 186, and 294 of 294), and shed nothing.
 
+With the later work on links and the cap, `crowd` with unlimited links serves 70.7% in 40 simulated cells, and 71.1% if the same phones opt out. One real cell of 1,000 phones at scale 200 on four cores,
+one run each, serves 65.1% and 65.9% with no late request; 0.4.0 serves 65.3% of the second workload. The first pair of those runs had late requests, and found [a bug](bugs/fast-link-never-measured.md).
+
 **Only the replica's queue sheds.** Late rounds and waiting inputs are measured inside the process, so no phone can cause them. Filtering the
 echoes, for example by their age or by each phone's usual round trip, was not built: a congested access network delays all of them, and
 refusing requests does not relieve it. The cost is that a replica whose own network interface is saturated no longer sheds. That case needs
