@@ -39,6 +39,7 @@ The manual states these, and their tests keep their assertions.
 ## Fixed
 
 - [A fan who waited 15 s and left appeared nowhere](bugs/abandoned-requests-appear-nowhere.md)
+- [`status` reported a wait for a commit, and exited with 0](bugs/follower-reports-commit-stall.md)
 - [A fast link was never measured on real sockets](bugs/fast-link-never-measured.md)
 - [An acknowledgement for the app's previous run discards request reports](bugs/acknowledgement-for-previous-run.md)
 - [Overlapping `add-cell` commands from two directories both succeeded, and added one cell](bugs/add-cell-from-two-directories.md)

@@ -44,8 +44,10 @@ pub fn list_server_problems(context: &Context) -> Vec<Problem> {
         });
     }
     if context.is_commit_stalled.load(Ordering::Relaxed) {
+        // A follower can be cut off from a leader that commits, so only the leader's wait makes `xorcast status` fail.
+        let awaited = if context.raft.get_status().leader == Some(own_index) { "a commit" } else { "a leader's log" };
         problems.push(Problem {
-            summary: format!("Replica {own_index} has waited over {COMMIT_STALL_TIMEOUT:?} for a commit"),
+            summary: format!("Replica {own_index} has waited over {COMMIT_STALL_TIMEOUT:?} for {awaited}"),
             remedy: "Check the replicas' disks, and TCP to each `peer_address`; without commits, requests are refused"
                 .to_owned(),
         });
