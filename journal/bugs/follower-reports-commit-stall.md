@@ -6,4 +6,4 @@ State: fixed. It was never released.
 
 **Cause.** Followers report a stall too, and now also when they hear no leader. Only the leader's decides the exit status, because one follower can be cut off from a working cluster. Both had the same text.
 
-**Fix.** A follower reports that it waits for a leader's log. The test is unchanged.
+**Fix.** A follower reports that it waits for a leader's log. It also has its own remedy: a first fix shared the leader's, and `status`, which merges problems by their remedy, then hid the leader's. The test is unchanged.

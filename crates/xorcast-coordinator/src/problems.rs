@@ -45,11 +45,16 @@ pub fn list_server_problems(context: &Context) -> Vec<Problem> {
     }
     if context.is_commit_stalled.load(Ordering::Relaxed) {
         // A follower can be cut off from a leader that commits, so only the leader's wait makes `xorcast status` fail.
-        let awaited = if context.raft.get_status().leader == Some(own_index) { "a commit" } else { "a leader's log" };
+        let (awaited, remedy) = if context.raft.get_status().leader == Some(own_index) {
+            let remedy =
+                "Check the replicas' disks, and TCP to each `peer_address`; without commits, requests are refused";
+            ("a commit", remedy.to_owned())
+        } else {
+            ("a leader's log", format!("Check the disk of replica {own_index}, and TCP between it and the leader"))
+        };
         problems.push(Problem {
             summary: format!("Replica {own_index} has waited over {COMMIT_STALL_TIMEOUT:?} for {awaited}"),
-            remedy: "Check the replicas' disks, and TCP to each `peer_address`; without commits, requests are refused"
-                .to_owned(),
+            remedy,
         });
     }
     let (survey, config) = (context.get_survey(), context.get_latest_config());
