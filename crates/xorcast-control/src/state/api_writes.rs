@@ -133,6 +133,11 @@ impl VenueState {
         result
     }
 
+    /// Fails if a write after `base_revision` has changed a target of `command`.
+    pub fn check_write_conflicts(&self, command: &Command, base_revision: u64) -> Result<(), CommandError> {
+        self.write_revisions.check_conflicts(command, base_revision)
+    }
+
     fn apply_unless_superseded(&mut self, base_revision: u64, command: &Command) -> Result<Response, CommandError> {
         self.write_revisions.check_conflicts(command, base_revision)?;
         let result = self.try_apply(command);

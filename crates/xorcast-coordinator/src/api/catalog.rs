@@ -117,9 +117,12 @@ async fn commit_versions(
         if batch_part.is_none_or(|part| part.is_last) {
             let batch = batch.as_ref().unwrap_or(&command);
             let result = validate_files(context, batch, headers).await;
-            // A client that expects another version has not compared its files with the current one.
-            if let (Err(_), Command::Publish(publications)) = (&result, batch) {
-                context.venue.read_state().check_expected_versions(publications)?;
+            // A client that expects another version, or whose write was delayed, has not seen the current one.
+            if result.is_err() {
+                committer.check_conflicts(batch)?;
+                if let Command::Publish(publications) = batch {
+                    context.venue.read_state().check_expected_versions(publications)?;
+                }
             }
             result?;
         }

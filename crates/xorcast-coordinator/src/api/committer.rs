@@ -84,6 +84,11 @@ impl Committer {
         self.conditions.write_id.is_some_and(|write_id| self.context.venue.read_state().has_applied_write(write_id))
     }
 
+    /// Fails like the commit of `command` would, if a later write has superseded it.
+    pub fn check_conflicts(&self, command: &Command) -> Result<(), HttpError> {
+        Ok(self.context.venue.read_state().check_write_conflicts(command, self.base_revision)?)
+    }
+
     pub async fn commit_command(&self, command: Command) -> Result<Response, HttpError> {
         self.commit_write(self.create_write(command)?).await
     }
