@@ -6,8 +6,8 @@ use anyhow::Result;
 use serde_json::json;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use xorcast_api::{Forecast, Phase};
-use xorcast_harness::NodeId;
+use xorcast_api::{Forecast, Phase, Publication};
+use xorcast_harness::{LocalCluster, NodeId};
 use xorcast_net::{Scope, ServerRole, build_https_client};
 use xorcast_proto::CellId;
 use xorcast_workload::PartitionDirection;
@@ -17,6 +17,10 @@ use crate::{CLIP_COUNT, TIMEOUT, connect_to_replica, find_leader, start_cluster}
 
 /// Time for a signal or a request to arrive.
 const DELIVERY_TIME: Duration = Duration::from_millis(200);
+/// A file of these bytes is an MPEG-TS video, which one of `OPAQUE_BYTE` may not replace. So the delayed replacement
+/// is invalid for the later version, which its client has not seen.
+const SYNC_BYTE: u8 = 0x47;
+const OPAQUE_BYTE: u8 = 1;
 
 /// Where the writes wait.
 #[derive(Clone, Copy, PartialEq)]
@@ -27,12 +31,11 @@ enum Delay {
 }
 
 /// A replica compares a replacement with the current version, so an origin must have its bytes.
-async fn upload_replacement(cluster: &xorcast_harness::LocalCluster, index: usize) -> Result<xorcast_api::Publication> {
+async fn upload_replacement(cluster: &LocalCluster, index: usize, fill_byte: u8) -> Result<Publication> {
     let publication = create_publication(&cluster.setup, index);
-    let file = &publication.manifest.payload;
-    let content = file.clip_hash.repeat(file.size_bytes as usize / file.clip_hash.len()).into();
+    let content = vec![fill_byte; publication.manifest.payload.size_bytes as usize].into();
     let manifest = cluster.operator.upload_file(&publication.clip_id, content, None).await?;
-    Ok(xorcast_api::Publication { manifest, ..publication })
+    Ok(Publication { manifest, ..publication })
 }
 
 async fn check_delayed_writes(delay: Delay) -> Result<()> {
@@ -44,7 +47,7 @@ async fn check_delayed_writes(delay: Delay) -> Result<()> {
     let mut requests = Vec::new();
     for (method, path, body) in [
         ("POST", "/v1/takedowns", json!(["3", "0"]).to_string()),
-        ("POST", "/v1/clips", json!([upload_replacement(&cluster, 1).await?]).to_string()),
+        ("POST", "/v1/clips", json!([upload_replacement(&cluster, 1, OPAQUE_BYTE).await?]).to_string()),
         ("POST", "/v1/clips", json!([create_stored_publication(&cluster, CLIP_COUNT)]).to_string()),
         ("PATCH", "/v1/forecast", json!([{"clip_id": "2", "forecast_weight": 5}]).to_string()),
         ("PUT", "/v1/phase", json!("closed").to_string()),
@@ -59,7 +62,8 @@ async fn check_delayed_writes(delay: Delay) -> Result<()> {
         requests.push((path, request.header("content-type", "application/json").body(body)));
     }
 
-    let replacements = [upload_replacement(&cluster, 0).await?, upload_replacement(&cluster, 1).await?];
+    let replacements =
+        [upload_replacement(&cluster, 0, OPAQUE_BYTE + 1).await?, upload_replacement(&cluster, 1, SYNC_BYTE).await?];
     match delay {
         Delay::PartitionedFollower => cluster.partition_replica(replica, PartitionDirection::Both)?,
         _ => cluster.pause_node(NodeId::Coordinator(replica)),
