@@ -22,8 +22,16 @@ static AUTHORIZATIONS: LazyLock<[FetchAuthorization; 3]> = LazyLock::new(|| {
     let (phone, serial, priority) = (PHONE, Default::default(), Priority::Rescue);
     let grant = Grant { phone, serial, content, encoding_hash, piece_count: GRANTED_PIECES, priority, deadline };
     let (request, rendition) = (RequestId { phone, serial: RequestSerial(1) }, Rendition::Original);
-    let acceptance =
-        KEY.sign(Acceptance { request, content, version: 1, rendition, encoding_hash, deadline, has_peering: true });
+    let acceptance = KEY.sign(Acceptance {
+        request,
+        content,
+        version: 1,
+        rendition,
+        encoding_hash,
+        deadline,
+        has_peering: true,
+        play: None,
+    });
     [
         FetchAuthorization::Grant(KEY.sign(grant)),
         FetchAuthorization::Acceptance(acceptance.clone()),

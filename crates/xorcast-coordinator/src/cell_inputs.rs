@@ -105,7 +105,8 @@ mod tests {
     async fn opt_out_comes_first_and_a_request_last_with_its_wait() {
         let ((mailbox, receiver), serial, wait) = (Mailbox::new(), RequestSerial(1), Duration::from_millis(20));
         let (clip_id, age) = (String::new(), Duration::ZERO);
-        let request = PhoneMessage::Request { serial, clip_id, allows_low_rendition: true, age, intact_pieces: None };
+        let request =
+            PhoneMessage::Request { serial, clip_id, allows_low_rendition: true, age, intact_pieces: None, play: None };
         for message in [request, PhoneMessage::Close { serial }, PhoneMessage::EndLease] {
             mailbox.send_internal(CellInput::Message { phone: PhoneId(1), session: 1, message });
         }

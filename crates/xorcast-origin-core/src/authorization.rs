@@ -145,14 +145,18 @@ fn verify_authorization(
                 query,
             }
         }
-        FetchAuthorization::Acceptance(signed) => {
+        FetchAuthorization::Acceptance(signed) | FetchAuthorization::Delayed { acceptance: signed, .. } => {
             let acceptance = coordinator_key.verify(signed).ok()?;
             let request = acceptance.request;
+            let delay = match authorization {
+                FetchAuthorization::Delayed { delay, .. } => acceptance.get_span().min(*delay),
+                _ => Duration::ZERO,
+            };
             let permission = Permission {
                 key: AllowanceKey { phone: request.phone, id: AllowanceId::Acceptance(request.serial), is_for_hashes },
                 priority: Priority::Rescue,
-                deadline: acceptance.deadline,
-                expires_at: acceptance.deadline + ACCEPTANCE_GRACE_PERIOD,
+                deadline: acceptance.deadline + delay,
+                expires_at: acceptance.get_last_deadline() + ACCEPTANCE_GRACE_PERIOD,
             };
             AuthorizedFetch { permission, encoding_hash: acceptance.encoding_hash, piece_limit: None, query }
         }
@@ -164,7 +168,7 @@ fn verify_authorization(
                 priority: Priority::Playback,
                 // Seeks are served in the order of their arrival.
                 deadline: Timestamp::default(),
-                expires_at: acceptance.deadline,
+                expires_at: acceptance.get_last_deadline(),
             };
             AuthorizedFetch { permission, encoding_hash: acceptance.encoding_hash, piece_limit: None, query }
         }

@@ -110,6 +110,7 @@ impl Delivery {
         let mut phone = Phone::new(config, Arc::new(UniformCache::new(geometry)));
         let acceptance = self.key.sign(Acceptance {
             has_peering: true,
+            play: None,
             request,
             content: TARGET,
             version: 1,

@@ -100,9 +100,11 @@ pub enum PhoneMessage {
         age: Duration,
         #[n(4)]
         intact_pieces: Option<Box<IntactPieces>>,
+        #[n(5)]
+        play: Option<Box<crate::PlayRequest>>,
     },
     /// To a new planner, after `Status`, for each accepted request. Also to the planner after a suspension of the phone.
-    /// `time_left` is the time until the deadline on the phone's clock.
+    /// `time_left` is the time until the last segment's deadline on the phone's clock.
     #[n(5)]
     Resume {
         #[n(0)]

@@ -30,6 +30,9 @@ pub struct Acceptance {
     /// Whether the admission has counted on the radio. Every planner then uses it, also after peering is turned off.
     #[n(6)]
     pub has_peering: bool,
+    /// Present for a play, whose `deadline` is that of its first segment.
+    #[n(7)]
+    pub play: Option<crate::PlayTerms>,
 }
 
 /// The origin serves priorities strictly in this order, and each priority in deadline order.
@@ -85,17 +88,27 @@ pub enum FetchAuthorization {
     Grant(#[n(0)] Signed<Grant>),
     #[n(1)]
     Acceptance(#[n(0)] Signed<Acceptance>),
-    /// Covers a further copy of the clip at [`Priority::Playback`], until the acceptance's deadline.
+    /// Covers a further copy of the clip at [`Priority::Playback`], until the acceptance's last deadline.
     /// The origin checks only whole pieces against its checksums, so the phone must verify a part of a piece.
     #[n(2)]
     Seek(#[n(0)] Signed<Acceptance>),
+    /// Like `Acceptance`, for a segment of a play that is due `delay` after the acceptance's deadline.
+    #[n(3)]
+    Delayed {
+        #[n(0)]
+        acceptance: Signed<Acceptance>,
+        #[n(1)]
+        delay: std::time::Duration,
+    },
 }
 
 impl FetchAuthorization {
     pub fn get_content(&self) -> ContentId {
         match self {
             Self::Grant(grant) => grant.payload.content,
-            Self::Acceptance(acceptance) | Self::Seek(acceptance) => acceptance.payload.content,
+            Self::Acceptance(acceptance) | Self::Seek(acceptance) | Self::Delayed { acceptance, .. } => {
+                acceptance.payload.content
+            }
         }
     }
 }

@@ -52,6 +52,7 @@ fn phone_messages_match_their_vectors() {
             allows_low_rendition: true,
             age: Duration::new(1, 2),
             intact_pieces: None,
+            play: None,
         },
         "8204 84 04 62c3a9 f5 820102",
     );
@@ -162,6 +163,7 @@ fn signed_payloads_match_their_vectors() {
             encoding_hash: HASH,
             deadline: Timestamp(8),
             has_peering: true,
+            play: None,
         },
         "87 820604 05 01 01 5820H 08 f5",
     );

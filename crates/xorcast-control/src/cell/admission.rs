@@ -186,6 +186,7 @@ impl OpenRequests {
             encoding_hash: xorcast_coding::hash_encoding(&version.manifest.payload),
             deadline: request.requested_at + config.parameters.get_deadline(),
             has_peering,
+            play: None,
         });
         // A retirement of keys can have replaced the signature since the proposal.
         let stored_manifest = context.state.get_version(version.content).map(|stored| stored.manifest.clone());

@@ -174,6 +174,7 @@ impl Cluster {
                 allows_low_rendition: false,
                 age: Duration::ZERO,
                 intact_pieces: None,
+                play: None,
             },
         );
     }

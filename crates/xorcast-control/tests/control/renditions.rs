@@ -32,6 +32,7 @@ fn overload_cell(allows_low_rendition: impl Fn(usize) -> bool) -> Vec<Vec<Result
             allows_low_rendition: allows_low_rendition(phone),
             age: Duration::ZERO,
             intact_pieces: None,
+            play: None,
         };
         cluster.send_to_planner(phone, request);
         cluster.advance_ms(10);

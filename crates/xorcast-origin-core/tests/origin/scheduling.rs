@@ -109,6 +109,7 @@ fn create_acceptance(deadline: Timestamp) -> Signed<Acceptance> {
         encoding_hash: CLIP.get_manifest().clip_hash,
         deadline,
         has_peering: true,
+        play: None,
     })
 }
 

@@ -177,7 +177,7 @@ impl Phone {
         let (serial, clip_id, age) = (request.serial, request.clip_id.clone(), now - request.requested_at);
         let (allows_low_rendition, intact_pieces) = (request.allows_low_rendition, request.intact_pieces.clone());
         self.link.send_to_planner(
-            PhoneMessage::Request { serial, clip_id, allows_low_rendition, age, intact_pieces },
+            PhoneMessage::Request { serial, clip_id, allows_low_rendition, age, intact_pieces, play: None },
             outputs,
         );
         self.link.expect_reply(now);

@@ -61,6 +61,7 @@ fn takeover_sends_status_then_resume_then_request() {
             clip_id: "clip".into(),
             age: Duration::from_millis(100),
             intact_pieces: None,
+            play: None,
         },
     ];
     assert_eq!(fixture.log.messages, expected.map(|message| (1, message)));

@@ -99,6 +99,7 @@ impl Clip {
             encoding_hash: hash_encoding(&self.manifest.payload),
             deadline: Timestamp(1) + DEADLINE,
             has_peering: true,
+            play: None,
         };
         let offer_piece_count = 2 * source_piece_count;
         Accepted {

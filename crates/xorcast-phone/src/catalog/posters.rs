@@ -235,8 +235,16 @@ mod tests {
         driver.update_delivery(|delivery, now, outputs| {
             let deadline = now + setup.config.venue.get_deadline();
             let rendition = Default::default();
-            let acceptance =
-                Acceptance { request, content, version: 1, rendition, encoding_hash, deadline, has_peering: false };
+            let acceptance = Acceptance {
+                request,
+                content,
+                version: 1,
+                rendition,
+                encoding_hash,
+                deadline,
+                has_peering: false,
+                play: None,
+            };
             let accepted = Accepted {
                 acceptance: key.sign(acceptance),
                 manifest: Arc::new(setup.origin.signing_key.sign(manifest)),

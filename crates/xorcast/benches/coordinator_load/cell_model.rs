@@ -100,6 +100,7 @@ impl CellModel {
                     allows_low_rendition: false,
                     age: Duration::ZERO,
                     intact_pieces: None,
+                    play: None,
                 };
                 self.phones[requesters.pop().unwrap()].sender.send(&request);
             }
