@@ -16,6 +16,11 @@ pub enum EventKind {
         phone: usize,
         clip: usize,
     },
+    /// Like `Request`, but each byte is due only by its playback time.
+    Play {
+        phone: usize,
+        clip: usize,
+    },
     Cancel {
         phone: usize,
         clip: usize,
@@ -118,10 +123,23 @@ pub enum PartitionDirection {
 }
 
 impl EventKind {
+    /// Returns the phone and the clip of a `Request` or a `Play`.
+    pub fn get_request(self) -> Option<(usize, usize)> {
+        match self {
+            Self::Request { phone, clip } | Self::Play { phone, clip } => Some((phone, clip)),
+            _ => None,
+        }
+    }
+
+    pub fn is_play(self) -> bool {
+        matches!(self, Self::Play { .. })
+    }
+
     /// Returns the index of the phone that the event acts on.
     pub fn get_phone(self) -> Option<usize> {
         match self {
             Self::Request { phone, .. }
+            | Self::Play { phone, .. }
             | Self::Cancel { phone, .. }
             | Self::Seek { phone, .. }
             | Self::Prefetch { phone, .. }

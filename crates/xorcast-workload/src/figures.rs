@@ -6,11 +6,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use xorcast_proto::{CellId, SourceBytes, get_quantile_index};
 
-use crate::check::RequestSummary;
-use crate::{Outcome, Workload};
-
-/// The longest startup time that counts for `started_share`.
-const STARTUP_TARGET_S: f64 = 1.0;
+use crate::check::{PlaySummary, RequestSummary, STARTUP_TARGET_S};
+use crate::{Outcome, RequestRecord, Workload};
 
 /// The `low_rtt_` figures count only the phones whose round trip is below this.
 const LOW_RTT_S: f64 = 0.1;
@@ -53,15 +50,48 @@ pub struct Figures {
     pub latency_p99_s: f64,
     pub latency_max_s: f64,
     pub slowest_refusal_s: f64,
+    #[serde(flatten)]
+    pub plays: PlayFigures,
+    /// Of requests and plays.
     pub source_bytes: SourceBytes,
     pub origin_sent_bytes: u64,
     /// `None` without a record of the bus.
     pub max_phone_sent_bytes: Option<u64>,
 }
 
+/// The figures of the plays whose phone runs while its fan watches, for more than 1 s.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct PlayFigures {
+    pub play_count: u64,
+    pub smooth_share: f64,
+    pub watched_share: f64,
+    pub refused_play_share: f64,
+    pub coded_play_share: f64,
+}
+
+impl PlayFigures {
+    fn from_summaries(summaries: &[RequestSummary]) -> Self {
+        let plays = summaries.iter().filter_map(|summary| Some((summary.record, summary.play?)));
+        let plays: Vec<_> = plays.filter(|(_, play)| play.is_counted).collect();
+        let get_share = |predicate: fn(&RequestRecord, &PlaySummary) -> bool| {
+            let count = plays.iter().filter(|(record, play)| predicate(record, play)).count();
+            compute_share(count as f64, plays.len() as f64)
+        };
+        Self {
+            play_count: plays.len() as u64,
+            smooth_share: get_share(|_, play| play.is_smooth),
+            watched_share: get_share(|_, play| play.is_watched),
+            refused_play_share: get_share(|record, _| record.outcome == Outcome::Refused),
+            coded_play_share: get_share(|record, play| play.is_smooth && is_coded(record)),
+        }
+    }
+}
+
 impl Figures {
     /// Computes the figures that come from requests.csv.
-    pub(crate) fn from_summaries(workload: &Workload, summaries: &[RequestSummary]) -> Self {
+    pub(crate) fn from_summaries(workload: &Workload, all_summaries: &[RequestSummary]) -> Self {
+        let summaries = &Vec::from_iter(all_summaries.iter().copied().filter(|summary| summary.play.is_none()));
         let mut counted: Vec<_> = summaries.iter().filter(|summary| !summary.is_abandoned).collect();
         let mut request_counts = vec![0; workload.clips.len()];
         let mut by_cell: BTreeMap<CellId, Vec<_>> = BTreeMap::new();
@@ -74,27 +104,19 @@ impl Figures {
         let worst_cell = cell_shares.min_by(|left, right| left.1.total_cmp(&right.1));
 
         let served: Vec<_> = counted.iter().copied().filter(|summary| summary.is_served()).collect();
-        let served_bytes = served.iter().map(|summary| summary.record.get_source_bytes());
-        let coded_count = served_bytes.filter(|bytes| bytes.xor > bytes.plain.saturating_add(bytes.origin)).count();
+        let coded_count = served.iter().filter(|summary| is_coded(summary.record)).count();
         let refused_count = counted.iter().filter(|summary| summary.record.outcome == Outcome::Refused).count();
         let sum_sizes = |summaries: &[&RequestSummary]| {
             summaries.iter().map(|summary| workload.clips[summary.clip].size_bytes as f64).sum()
         };
-        let sum_source = |select: fn(SourceBytes) -> u64| {
-            summaries.iter().map(|summary| select(summary.record.get_source_bytes())).fold(0, u64::saturating_add)
-        };
-        let totals @ [cache, origin, xor, plain] = [
-            sum_source(|bytes| bytes.cache),
-            sum_source(|bytes| bytes.origin),
-            sum_source(|bytes| bytes.xor),
-            sum_source(|bytes| bytes.plain),
-        ];
+        let totals @ [_, request_origin_bytes, ..] = sum_source_bytes(summaries);
+        let [cache, origin, xor, plain] = sum_source_bytes(all_summaries);
         let mut low_rtt = counted.clone();
         low_rtt.retain(|summary| workload.get_round_trip_s(summary.phone) < LOW_RTT_S);
         let (startups, low_rtt_startups) = (list_startup_times(&counted), list_startup_times(&low_rtt));
         let started_count = startups.partition_point(|&startup_s| startup_s <= STARTUP_TARGET_S);
         let latencies = list_delays(summaries, Outcome::Completed, |summary| summary.record.finished_at_s);
-        let refusal_delays = list_delays(summaries, Outcome::Refused, |summary| summary.record.decided_at_s);
+        let refusal_delays = list_delays(all_summaries, Outcome::Refused, |summary| summary.record.decided_at_s);
         let mut abandoned_waits = Vec::from_iter(summaries.iter().filter_map(|summary| summary.abandoned_wait_s));
         abandoned_waits.sort_by(f64::total_cmp);
         Self {
@@ -112,7 +134,7 @@ impl Figures {
             started_share: compute_share(started_count as f64, counted.len() as f64),
             refused_share: compute_share(refused_count as f64, counted.len() as f64),
             served_byte_share: compute_share(sum_sizes(&served), sum_sizes(&counted)),
-            origin_share: compute_share(origin as f64, totals.iter().map(|&total| total as f64).sum()),
+            origin_share: compute_share(request_origin_bytes as f64, totals.iter().map(|&total| total as f64).sum()),
             served_share_by_quartile: std::array::from_fn(|index| {
                 compute_served_share(&counted[counted.len() * index / 4..counted.len() * (index + 1) / 4])
             }),
@@ -129,6 +151,7 @@ impl Figures {
             latency_p99_s: get_quantile(&latencies, 0.99),
             latency_max_s: get_quantile(&latencies, 1.0),
             slowest_refusal_s: get_quantile(&refusal_delays, 1.0),
+            plays: PlayFigures::from_summaries(all_summaries),
             source_bytes: SourceBytes { cache, origin, xor, plain },
             ..Self::default()
         }
@@ -140,6 +163,19 @@ impl Figures {
         [self.seek_p50_s, self.seek_p99_s, self.seek_max_s] =
             [0.5, 0.99, 1.0].map(|share| get_quantile(&waits_s, share));
     }
+}
+
+fn is_coded(record: &RequestRecord) -> bool {
+    let bytes = record.get_source_bytes();
+    bytes.xor > bytes.plain.saturating_add(bytes.origin)
+}
+
+/// Returns the bytes from the cache, the origin, XORs and plain frames.
+fn sum_source_bytes(summaries: &[RequestSummary]) -> [u64; 4] {
+    summaries.iter().fold([0_u64; 4], |totals, summary| {
+        let SourceBytes { cache, origin, xor, plain } = summary.record.get_source_bytes();
+        std::array::from_fn(|index| totals[index].saturating_add([cache, origin, xor, plain][index]))
+    })
 }
 
 fn compute_share(part: f64, total: f64) -> f64 {

@@ -114,7 +114,7 @@ fn add_request(view: &mut VenueView, summary: &RequestSummary) {
 
 /// Gives the page the exact quantiles, which report.json has too.
 fn add_startups(view: &mut VenueView, summaries: &[RequestSummary]) {
-    let counted = summaries.iter().filter(|summary| !summary.is_abandoned);
+    let counted = summaries.iter().filter(|summary| !summary.is_abandoned && summary.play.is_none());
     let mut startups: Vec<_> = counted.filter_map(|summary| Some((summary.startup_s?, summary))).collect();
     startups.sort_by(|left, right| left.0.total_cmp(&right.0));
     let (mut all, mut by_cell, mut by_clip) =
@@ -197,6 +197,8 @@ fn describe_figures(figures: &Figures) -> Vec<Row> {
         ("99th percentile wait", figures.latency_p99_s),
         ("Slowest refusal", figures.slowest_refusal_s),
     ];
+    let play_shares = [("Smooth plays", figures.plays.smooth_share), ("Watched plays", figures.plays.watched_share)];
+    let shares = shares.into_iter().chain(play_shares.into_iter().filter(|_| figures.plays.play_count > 0));
     let share_rows = shares.map(|(label, share)| {
         Row::new(
             label,
@@ -208,7 +210,7 @@ fn describe_figures(figures: &Figures) -> Vec<Row> {
         [("Median wait after a seek", figures.seek_p50_s), ("99th percentile after a seek", figures.seek_p99_s)];
     let durations = durations.into_iter().chain(seek_waits.into_iter().filter(|_| figures.seek_count > 0));
     let duration_rows = durations.map(|(label, seconds)| Row::new(label, format!("{seconds:.2} s"), Indicator::None));
-    share_rows.into_iter().chain(duration_rows).collect()
+    share_rows.chain(duration_rows).collect()
 }
 
 fn describe_workload(workload: &Workload) -> Vec<Row> {

@@ -22,7 +22,7 @@ mod workload;
 pub use check::{Promise, Verdict, Violation};
 pub use error::WorkloadError;
 pub use event::{Event, EventKind, PartitionDirection, ReplicaTarget};
-pub use figures::Figures;
+pub use figures::{Figures, PlayFigures};
 pub use fill_setting::FillSetting;
 pub use generator::{
     ArrivalShape, BackgroundState, Fault, FaultKind, GeneratorOptions, HighlightWeight, Preset, generate_workload,

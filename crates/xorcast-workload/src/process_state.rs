@@ -21,10 +21,16 @@ impl ProcessState {
     pub fn validate_event(&self, kind: EventKind) -> Result<(), &'static str> {
         use EventKind::*;
         match kind {
-            Request { .. } | Cancel { .. } | Seek { .. } | Prefetch { .. } | OptOut { .. } | OptIn { .. }
+            Request { .. }
+            | Play { .. }
+            | Cancel { .. }
+            | Seek { .. }
+            | Prefetch { .. }
+            | OptOut { .. }
+            | OptIn { .. }
                 if self.is_paused =>
             {
-                Err("a paused phone accepts no request, cancel, seek, prefetch, opt_out or opt_in")
+                Err("a paused phone accepts no request, play, cancel, seek, prefetch, opt_out or opt_in")
             }
             PhonePause { .. } if self.is_crashed || !self.is_present => {
                 Err("a crashed or absent phone has no process for phone_pause")

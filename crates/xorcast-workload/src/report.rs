@@ -8,7 +8,7 @@ use serde_json::Value;
 use xorcast_proto::Scheme;
 
 use crate::check::check_records;
-use crate::{Figures, Promise, Verdict, Workload, WorkloadError};
+use crate::{Figures, PlayFigures, Promise, Verdict, Workload, WorkloadError};
 
 const FILE_NAME: &str = "report.json";
 
@@ -132,6 +132,16 @@ impl fmt::Display for Report {
             ("Startup time", format_quantiles(figures.startup_p50_s, figures.startup_p99_s, figures.startup_max_s)),
             ("Wait", format_quantiles(figures.latency_p50_s, figures.latency_p99_s, figures.latency_max_s)),
         ];
+        if let PlayFigures { play_count: count @ 1.., .. } = figures.plays {
+            // A workload of plays alone has no figure of requests.
+            lines.truncate(if request_count + figures.abandoned_count == 0 { 1 } else { lines.len() });
+            lines.extend([
+                ("Smooth share", format!("{} of {count} plays", format_share(figures.plays.smooth_share))),
+                ("  mostly by XOR", format_share(figures.plays.coded_play_share)),
+                ("Watched share", format_share(figures.plays.watched_share)),
+                ("Refused plays", format_share(figures.plays.refused_play_share)),
+            ]);
+        }
         if (1..*request_count).contains(&figures.low_rtt_request_count) {
             let [served, played] = [figures.low_rtt_served_share, figures.low_rtt_played_share].map(format_share);
             let startup_s = figures.low_rtt_startup_p99_s;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use xorcast_proto::{CellId, Geometry, MAX_SOURCE_PIECES, PhoneId, Playback, Rendition, Scheme, VenueParameters};
 
 use crate::error::{WorkloadError, check_range};
@@ -119,12 +120,25 @@ impl Workload {
         publish_times.chain(self.events.first().map(|event| event.time_s)).fold(0.0 - self.scenario.warm_up_s, f64::min)
     }
 
-    /// Returns the time, the phone index and the clip index of each `request` event, in the order of requests.csv.
+    /// Returns the time, the phone index and the clip index of each `request` or `play` event, in the order of requests.csv.
     pub fn list_requests(&self) -> impl Iterator<Item = (f64, usize, usize)> {
-        self.events.iter().filter_map(|event| match event.kind {
-            EventKind::Request { phone, clip } => Some((event.time_s, phone, clip)),
+        self.events.iter().filter_map(|event| event.kind.get_request().map(|(phone, clip)| (event.time_s, phone, clip)))
+    }
+
+    /// Returns the latest time at which a byte of a request or a play is due, if no phone is paused; 0 without any.
+    pub fn get_last_deadline_s(&self) -> f64 {
+        // The events are visited from the last to the first, so this has each clip's next cancel on each phone.
+        let mut cancel_times = FxHashMap::default();
+        let deadlines = self.events.iter().rev().filter_map(|&Event { time_s, kind }| match kind {
+            EventKind::Request { .. } => Some(time_s + self.scenario.deadline_s),
+            EventKind::Play { phone, clip } => {
+                let deadline_s = time_s + self.scenario.deadline_s + self.clips[clip].duration_s;
+                Some(cancel_times.get(&(phone, clip)).map_or(deadline_s, |&cancel_s| deadline_s.min(cancel_s)))
+            }
+            EventKind::Cancel { phone, clip } => cancel_times.insert((phone, clip), time_s).and(None),
             _ => None,
-        })
+        });
+        deadlines.reduce(f64::max).unwrap_or(0.0)
     }
 
     /// Returns the renditions of every version, the original first.

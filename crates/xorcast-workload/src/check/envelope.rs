@@ -4,6 +4,7 @@
 //! that a doubtful case counts as inside.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use xorcast_proto::CellId;
 
@@ -257,7 +258,6 @@ impl<'a> VenueState<'a> {
 
 /// The limits that a workload exceeds, by time.
 pub(super) struct ExcessHistory {
-    deadline_s: f64,
     venue: Timeline<Option<(f64, Excess)>>,
     /// The opt-outs and crashes that leave each cell with too few sharers.
     sharer_losses: Vec<Vec<(f64, Excess)>>,
@@ -287,25 +287,25 @@ impl ExcessHistory {
                 sharer_losses[cell.0 as usize].extend(state.find_sharer_excess(cell).map(|excess| (time_s, excess)));
             }
         }
-        Self { deadline_s: workload.scenario.deadline_s, venue, sharer_losses, radio_losses }
+        Self { venue, sharer_losses, radio_losses }
     }
 
-    /// Returns the first time before the deadline at which a request's phone, which is in `cells`, has lost its radio,
+    /// Returns the first time in `period` at which a request's phone, which is in `cells`, has lost its radio,
     /// and whether it has a radio again before `finish_s`.
-    pub fn find_radio_loss(&self, start_s: f64, finish_s: f64, cells: &Timeline<CellId>) -> Option<(f64, bool)> {
+    pub fn find_radio_loss(&self, period: Range<f64>, finish_s: f64, cells: &Timeline<CellId>) -> Option<(f64, bool)> {
+        let Range { start: start_s, end: end_s } = period;
         let get_losses = |cell: CellId| &self.radio_losses[cell.0 as usize];
         let changes = cells.list_values(start_s, finish_s).flat_map(|cell| get_losses(cell).list_change_times());
         let times = changes.chain(cells.list_change_times()).chain([start_s]);
         let (loss_times, other_times): (Vec<_>, Vec<_>) = times
             .filter(|time_s| (start_s..finish_s).contains(time_s))
             .partition(|&time_s| get_losses(cells.get_value(time_s)).get_value(time_s));
-        let loss_s = loss_times.into_iter().reduce(f64::min).filter(|&time_s| time_s < start_s + self.deadline_s)?;
+        let loss_s = loss_times.into_iter().reduce(f64::min).filter(|&time_s| time_s < end_s)?;
         Some((loss_s, other_times.iter().any(|&time_s| time_s > loss_s)))
     }
 
-    /// Describes a limit that is exceeded between `start_s` and the deadline of a request whose phone is in `cells`.
-    pub fn describe_excess(&self, start_s: f64, cells: &Timeline<CellId>) -> Option<String> {
-        let end_s = start_s + self.deadline_s;
+    /// Describes a limit that is exceeded between `start_s` and `end_s` for a request whose phone is in `cells`.
+    pub fn describe_excess(&self, start_s: f64, end_s: f64, cells: &Timeline<CellId>) -> Option<String> {
         let losses = cells.list_values(start_s, end_s).flat_map(|cell| &self.sharer_losses[cell.0 as usize]);
         let losses = losses.copied().filter(|(time_s, _)| (start_s..=end_s).contains(time_s));
         let worst_loss = losses.min_by_key(|(_, excess)| match *excess {

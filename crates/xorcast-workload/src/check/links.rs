@@ -14,7 +14,10 @@ const MAX_BURST_S: f64 = 0.25;
 pub(super) fn check_link_rates(workload: &Workload, summaries: &[RequestSummary], findings: &mut Findings) {
     let mut first_times = FxHashMap::default();
     for event in &workload.events {
-        if let EventKind::Request { phone, clip } | EventKind::Prefetch { phone, clip } = event.kind {
+        if let EventKind::Request { phone, clip }
+        | EventKind::Play { phone, clip }
+        | EventKind::Prefetch { phone, clip } = event.kind
+        {
             first_times.entry((phone, clip)).or_insert(event.time_s);
         }
     }
@@ -30,7 +33,7 @@ pub(super) fn check_link_rates(workload: &Workload, summaries: &[RequestSummary]
 }
 
 /// Returns whether the link of `late`'s phone, whose radio failed at `loss_s`, could not carry what the phone then
-/// lacked by the deadline. `requests` has each of that phone's completed requests, with its readable bytes at `loss_s`.
+/// lacked by `late.due_s`. `requests` has each of that phone's requests and plays, with its readable bytes at `loss_s`.
 pub(super) fn exceeds_link<'a>(
     workload: &Workload,
     late: &RequestSummary,
@@ -39,17 +42,31 @@ pub(super) fn exceeds_link<'a>(
     requests: impl Iterator<Item = (&'a RequestSummary<'a>, u64)>,
 ) -> bool {
     let Some(mbit_s) = workload.phones[late.phone].link_mbit_s else { return false };
-    let is_due = |other: &RequestSummary| other.start_s <= late.start_s && other.record.finished_at_s > Some(loss_s);
+    let is_due = |other: &RequestSummary| {
+        other.start_s + workload.scenario.deadline_s <= late.due_s && other.record.finished_at_s > Some(loss_s)
+    };
     // The records have no time for each byte, so the remainder is the smaller of two upper bounds.
     let count_remaining_bytes = |(summary, readable_bytes): (&RequestSummary, u64)| {
         let size_bytes = workload.get_rendition_size(summary.clip, summary.record.rendition) as f64;
         let bytes = summary.record.get_source_bytes();
-        let unreadable_bytes = (size_bytes - readable_bytes as f64) * (1.0 - bytes.cache as f64 / size_bytes).max(0.0);
-        if has_radio_returned { unreadable_bytes } else { unreadable_bytes.min(bytes.origin as f64) }
+        let due_bytes = if summary.play.is_some() && summary.due_s != late.due_s {
+            let position_s = late.due_s - summary.start_s - workload.scenario.deadline_s;
+            size_bytes * (position_s / workload.clips[summary.clip].duration_s).min(1.0)
+        } else {
+            summary.due_bytes as f64
+        };
+        let uncached_share = (1.0 - bytes.cache as f64 / size_bytes).max(0.0);
+        let unreadable_bytes = (due_bytes - readable_bytes as f64).max(0.0) * uncached_share;
+        if has_radio_returned || summary.is_abandoned && summary.play.is_some() {
+            unreadable_bytes
+        } else {
+            unreadable_bytes.min(bytes.origin as f64)
+        }
     };
-    let due_requests = requests.filter(|(other, _)| other.record.outcome == Outcome::Completed && is_due(other));
+    let due_requests = requests
+        .filter(|(other, _)| (other.record.outcome == Outcome::Completed || other.play.is_some()) && is_due(other));
     // Until a stall has lasted `tolerated_stall_s`, nothing shows that the radio is lost.
     let first_byte_s = loss_s + workload.scenario.tolerated_stall_s + workload.get_round_trip_s(late.phone);
-    let duration_s = (late.start_s + workload.scenario.deadline_s - first_byte_s).max(0.0);
+    let duration_s = (late.due_s - first_byte_s).max(0.0);
     due_requests.map(count_remaining_bytes).sum::<f64>() > to_bytes_per_second(mbit_s) * duration_s
 }

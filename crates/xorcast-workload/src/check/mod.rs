@@ -5,6 +5,7 @@ mod links;
 mod opt_outs;
 mod placement;
 mod playback;
+mod plays;
 mod replay;
 mod requests;
 mod traffic;
@@ -14,7 +15,8 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use playback::INITIAL_BUFFER_S;
+pub(crate) use playback::{INITIAL_BUFFER_S, STARTUP_TARGET_S};
+pub(crate) use plays::PlaySummary;
 pub(crate) use requests::{MAX_REFUSAL_DELAY_S, RequestSummary};
 
 use self::replay::ReplayHistory;

@@ -10,6 +10,9 @@ use crate::{PlaybackRecord, RequestRecord, SeekRecord, WorkloadError, visit_reco
 /// The video that must be readable before playback begins.
 pub(crate) const INITIAL_BUFFER_S: f64 = 1.0;
 
+/// The longest startup time that counts for the started, smooth and watched shares.
+pub(crate) const STARTUP_TARGET_S: f64 = 1.0;
+
 /// One request's `(time_s, readable_bytes)` pairs, in ascending order.
 pub(super) type Progress = Vec<(f64, u64)>;
 

@@ -10,17 +10,19 @@ use super::Promise::{ConsistentRecords, Deadline, Integrity, NoSilentDrop};
 use super::envelope::ExcessHistory;
 use super::links::exceeds_link;
 use super::playback::{compute_playback_start_s, is_progress_valid, read_progress};
+use super::plays::{PlayEvents, PlaySummary, check_play};
 use super::replay::ReplayHistory;
 use super::versions::{check_versions, get_publish_time_s};
-use super::{EVENT_TOLERANCE_S, Findings, TIME_RESOLUTION_S};
+use super::{EVENT_TOLERANCE_S, Findings, Promise, TIME_RESOLUTION_S};
 use crate::timeline::Timeline;
-use crate::{EventKind, Outcome, RequestRecord, Scenario, VersionRecord, Workload, WorkloadError, read_records};
+use crate::{EventKind, Outcome, RequestRecord, VersionRecord, Workload, WorkloadError, read_records};
 
 pub(crate) const MAX_REFUSAL_DELAY_S: f64 = 3.0 + EVENT_TOLERANCE_S;
 /// A smaller `tolerated_stall_s` does not loosen the check.
 const MIN_TOLERATED_STALL_S: f64 = 1.5;
 
-/// One request with its record and the checker's classification.
+/// One request or play with its record and the checker's classification.
+#[derive(Clone, Copy)]
 pub(crate) struct RequestSummary<'a> {
     pub record: &'a RequestRecord,
     pub start_s: f64,
@@ -28,8 +30,13 @@ pub(crate) struct RequestSummary<'a> {
     pub clip: usize,
     /// The phone's cell at the time of the request.
     pub cell: CellId,
-    /// The workload cancels the request, or crashes its phone, before the deadline.
+    /// The workload cancels the request, or crashes its phone, before the deadline. Either has ended the play.
     pub is_abandoned: bool,
+    /// `None` for a request.
+    pub play: Option<PlaySummary>,
+    /// The deadline, and the bytes that are due by then. For a late play, those of its first late segment.
+    pub(super) due_s: f64,
+    pub(super) due_bytes: u64,
     /// The deadline, plus the pauses of the request's own phone if those before it exceed a tolerated stall in all.
     extended_deadline_s: f64,
     /// The time of the first cancel or crash that can end the request.
@@ -68,11 +75,10 @@ pub(super) fn check_requests<'a>(
     let mut cells: Vec<_> =
         workload.phones.iter().map(|phone| Timeline::new(phone.cell.unwrap_or(phone.ticket_cell))).collect();
     let pauses = list_pauses(workload);
-    let max_stall_s = workload.scenario.tolerated_stall_s.max(MIN_TOLERATED_STALL_S) + TIME_RESOLUTION_S;
     let mut event_indexes = Vec::new();
     for (index, event) in workload.events.iter().enumerate() {
         match event.kind {
-            EventKind::Request { .. } => event_indexes.push(index),
+            EventKind::Request { .. } | EventKind::Play { .. } => event_indexes.push(index),
             EventKind::Cancel { phone, clip } => end_times.entry((phone, Some(clip))).or_default().push(event.time_s),
             EventKind::PhoneCrash { phone } => end_times.entry((phone, None)).or_default().push(event.time_s),
             EventKind::Move { phone, cell } => cells[phone].push(event.time_s, cell),
@@ -82,11 +88,14 @@ pub(super) fn check_requests<'a>(
     let mut late_requests = Vec::new();
     let summarize = |(index, ((start_s, phone, clip), record)): (usize, ((f64, usize, usize), &'a RequestRecord))| {
         let is_before_deadline = |time_s: &f64| (0.0..=workload.scenario.deadline_s).contains(&(time_s - start_s));
-        let times = [Some(clip), None].into_iter().filter_map(|clip| end_times.get(&(phone, clip))).flatten();
-        let abandoned_at_s = times.copied().filter(|&time_s| time_s >= start_s).reduce(f64::min);
+        let [cancel_s, crash_s] = [Some(clip), None].map(|clip| {
+            let mut times = end_times.get(&(phone, clip)).into_iter().flatten().copied();
+            times.find(|&time_s| time_s >= start_s).unwrap_or(f64::INFINITY)
+        });
+        let abandoned_at_s = Some(cancel_s.min(crash_s)).filter(|time_s| time_s.is_finite());
         let is_abandoned = abandoned_at_s.as_ref().is_some_and(is_before_deadline);
         let own_pauses = pauses.get(&phone).map_or(&[][..], Vec::as_slice);
-        let extended_deadline_s = extend_deadline_s(start_s, workload.scenario.deadline_s, own_pauses, max_stall_s);
+        let extended_deadline_s = extend_deadline_s(workload, start_s, workload.scenario.deadline_s, own_pauses);
         let cell = cells[phone].get_value(start_s);
         let mut summary = RequestSummary {
             record,
@@ -95,6 +104,9 @@ pub(super) fn check_requests<'a>(
             clip,
             cell,
             is_abandoned,
+            play: None,
+            due_s: start_s + workload.scenario.deadline_s,
+            due_bytes: workload.get_rendition_size(clip, record.rendition),
             extended_deadline_s,
             abandoned_at_s,
             startup_s: None,
@@ -102,22 +114,34 @@ pub(super) fn check_requests<'a>(
         };
         let versions = versions.get(&(clip, record.rendition)).map_or(&[][..], Vec::as_slice);
         let progress = progress.get(&index).map_or(&[][..], Vec::as_slice);
-        summary.abandoned_wait_s = abandoned_at_s.filter(|_| is_abandoned).map(|left_s| {
-            let end_s = record.finished_at_s.map_or(left_s, |finish_s| finish_s.min(left_s));
-            let mut rows = Vec::from_iter(progress.iter().copied().take_while(|&(time_s, _)| time_s <= end_s));
-            let size_bytes = workload.get_rendition_size(clip, record.rendition);
-            rows.push((end_s, size_bytes));
-            compute_playback_start_s(&rows, end_s, size_bytes, workload.clips[clip].duration_s) - start_s
-        });
         let late_count = findings.count_violations(Deadline);
-        summary.startup_s = check_request(workload, &summary, versions, progress, findings);
+        if workload.events[event_indexes[index]].kind.is_play() {
+            let events = PlayEvents { cancel_s, crash_s, pauses: own_pauses };
+            check_play(workload, &mut summary, &events, versions, progress, findings);
+        } else {
+            summary.abandoned_wait_s = abandoned_at_s.filter(|_| is_abandoned).map(|left_s| {
+                let end_s = record.finished_at_s.map_or(left_s, |finish_s| finish_s.min(left_s));
+                let mut rows = Vec::from_iter(progress.iter().copied().take_while(|&(time_s, _)| time_s <= end_s));
+                rows.push((end_s, summary.due_bytes));
+                compute_playback_start_s(&rows, end_s, summary.due_bytes, workload.clips[clip].duration_s) - start_s
+            });
+            summary.startup_s = check_request(workload, &summary, versions, progress, findings);
+        }
         if findings.count_violations(Deadline) > late_count {
             late_requests.push(index);
-            let Scenario { deadline_s, tolerated_stall_s, .. } = workload.scenario;
-            let completion_s = record.finished_at_s.filter(|_| record.outcome == Outcome::Completed);
-            let finish_s = completion_s.unwrap_or(f64::INFINITY);
-            if replay.has_delayed_request(event_indexes[index], finish_s, deadline_s, tolerated_stall_s) {
-                findings.attribute_to_replay(Deadline, "late");
+            let (finish_s, rule) = if summary.play.is_some() {
+                (progress.iter().find(|row| row.1 >= summary.due_bytes).map(|row| row.0), "late_play")
+            } else {
+                (record.finished_at_s.filter(|_| record.outcome == Outcome::Completed), "late")
+            };
+            let (finish_s, timeout_s) = (finish_s.unwrap_or(f64::INFINITY), summary.due_s - start_s);
+            if replay.has_delayed_request(
+                event_indexes[index],
+                finish_s,
+                timeout_s,
+                workload.scenario.tolerated_stall_s,
+            ) {
+                findings.attribute_to_replay(Deadline, rule);
             }
         }
         summary
@@ -126,12 +150,12 @@ pub(super) fn check_requests<'a>(
     if !late_requests.is_empty() {
         let history = ExcessHistory::new(workload);
         let (verdict, mut excesses) = (&mut findings.0[Deadline as usize], Vec::new());
-        for late @ &RequestSummary { start_s, phone, record, .. } in
+        for late @ &RequestSummary { start_s, due_s, phone, record, .. } in
             late_requests.iter().map(|&index| &summaries[index])
         {
             // A venue without a bus has no radio to lose.
             let finish_s = record.finished_at_s.filter(|_| workload.scenario.bus_mbit_s > 0.0).unwrap_or(start_s);
-            let radio_loss = history.find_radio_loss(start_s, finish_s, &cells[phone]);
+            let radio_loss = history.find_radio_loss(start_s..due_s, finish_s, &cells[phone]);
             let link_excess = radio_loss.filter(|&(loss_s, has_returned)| {
                 let count_readable_bytes = |index| {
                     let rows = progress.get(&index).into_iter().flatten();
@@ -143,15 +167,16 @@ pub(super) fn check_requests<'a>(
             });
             verdict.slow_link_count += u64::from(link_excess.is_some());
             let describe = |(loss_s, _)| format!("at {loss_s:.1} s, a phone whose link is too slow loses its radio");
-            excesses.push(history.describe_excess(start_s, &cells[phone]).or(link_excess.map(describe)));
+            excesses.push(history.describe_excess(start_s, due_s, &cells[phone]).or(link_excess.map(describe)));
         }
         verdict.envelope_excess = excesses.into_iter().reduce(|first, other| other.and(first)).flatten();
     }
     Ok(summaries)
 }
 
-/// Returns [`RequestSummary::extended_deadline_s`]. `pauses` are in time order.
-fn extend_deadline_s(start_s: f64, deadline_s: f64, pauses: &[Range<f64>], max_stall_s: f64) -> f64 {
+/// Returns [`RequestSummary::extended_deadline_s`] for a deadline of `deadline_s`. `pauses` are in time order.
+pub(super) fn extend_deadline_s(workload: &Workload, start_s: f64, deadline_s: f64, pauses: &[Range<f64>]) -> f64 {
+    let max_stall_s = workload.scenario.tolerated_stall_s.max(MIN_TOLERATED_STALL_S) + TIME_RESOLUTION_S;
     let mut paused_s = 0.0;
     let get_deadline_s = |paused_s: f64| start_s + deadline_s + if paused_s > max_stall_s { paused_s } else { 0.0 };
     for pause in pauses.iter().filter(|pause| pause.start >= start_s) {
@@ -192,53 +217,89 @@ fn check_request(
     progress: &[(f64, u64)],
     findings: &mut Findings,
 ) -> Option<f64> {
-    let RequestSummary { record, start_s, phone, cell, .. } = *summary;
-    let (phone_id, clip) = (workload.phones[phone].id, &workload.clips[summary.clip]);
-    let size_bytes = workload.get_rendition_size(summary.clip, record.rendition);
+    let RequestSummary { record, start_s, clip, due_s, due_bytes: size_bytes, .. } = *summary;
     let finish_s = record.finished_at_s.unwrap_or(f64::NEG_INFINITY);
-    let is_on_time = finish_s <= start_s + workload.scenario.deadline_s;
-    let mut is_played = record.outcome == Outcome::Completed && is_on_time;
-    let mut require = |is_satisfied, promise, rule| {
-        is_played &= is_satisfied;
-        findings.check_rule(is_satisfied, promise, rule, || {
-            let ending = record.finished_at_s.map(|time_s| format!(" at {time_s:.3} s")).unwrap_or_default();
-            let (clip_id, outcome) = (&clip.id, record.outcome);
-            let label = workload.phone_labels.get_label(phone_id);
-            format!("phone {label} in cell {cell} requested {clip_id:?} at {start_s} s: {outcome:?}{ending}")
-        });
-    };
-    require(record.phone_id == phone_id && record.clip_id == clip.id, ConsistentRecords, "request_order_mismatch");
+    let mut checker = RuleChecker::new(workload, summary, findings);
     match record.outcome {
         Outcome::Completed => {
-            let version = record.version.unwrap_or(0);
-            let published = versions.iter().find(|published| published.version == version);
-            require(
-                published.is_some_and(|published| Some(&published.hash) == record.hash.as_ref()),
-                Integrity,
-                "wrong_hash",
-            );
-            let is_stale = versions.iter().any(|other| other.version > version && get_publish_time_s(other) < start_s);
-            require(!is_stale, Integrity, "stale_version");
-            let earliest_s = published.map_or(start_s, |published| get_publish_time_s(published).max(start_s));
-            require(finish_s >= earliest_s, ConsistentRecords, "invalid_finish_time");
-            let bytes = record.get_source_bytes();
-            let byte_count =
-                [bytes.cache, bytes.origin, bytes.xor, bytes.plain].into_iter().fold(0, u64::saturating_add);
-            require(byte_count >= size_bytes, ConsistentRecords, "missing_bytes");
-            let has_valid_progress = is_progress_valid(progress, start_s, finish_s, size_bytes);
-            require(has_valid_progress, ConsistentRecords, "invalid_playback_record");
-            require(finish_s <= summary.extended_deadline_s, Deadline, "late");
+            checker.check_delivery(versions, progress, size_bytes);
+            checker.require(finish_s <= summary.extended_deadline_s, Deadline, "late");
         }
-        Outcome::Refused => {
-            let is_prompt = record.decided_at_s.is_some_and(|time_s| time_s - start_s <= MAX_REFUSAL_DELAY_S);
-            require(is_prompt, NoSilentDrop, "slow_refusal");
-        }
+        Outcome::Refused => checker.check_refusal(),
         Outcome::Cancelled | Outcome::Interrupted => {
             let has_cause =
                 summary.abandoned_at_s.is_some_and(|time_s| time_s <= finish_s.min(summary.extended_deadline_s));
-            require(summary.is_abandoned || has_cause, Deadline, "late");
+            checker.require(summary.is_abandoned || has_cause, Deadline, "late");
         }
-        Outcome::Unfinished => require(false, NoSilentDrop, "dropped"),
+        Outcome::Unfinished => checker.require(false, NoSilentDrop, "dropped"),
     }
-    is_played.then(|| compute_playback_start_s(progress, finish_s, size_bytes, clip.duration_s) - start_s)
+    let is_played = record.outcome == Outcome::Completed && finish_s <= due_s && checker.has_passed;
+    is_played
+        .then(|| compute_playback_start_s(progress, finish_s, size_bytes, workload.clips[clip].duration_s) - start_s)
+}
+
+/// Applies the rules that requests and plays have in common to one record.
+pub(super) struct RuleChecker<'a> {
+    workload: &'a Workload,
+    summary: RequestSummary<'a>,
+    findings: &'a mut Findings,
+    /// The end of a violation's description.
+    details: String,
+    pub has_passed: bool,
+}
+
+impl<'a> RuleChecker<'a> {
+    /// Checks that the record belongs to its event.
+    pub fn new(workload: &'a Workload, summary: &RequestSummary<'a>, findings: &'a mut Findings) -> Self {
+        let RequestSummary { record, phone, clip, .. } = *summary;
+        let mut checker = Self { workload, summary: *summary, findings, details: String::new(), has_passed: true };
+        let is_in_order = record.phone_id == workload.phones[phone].id && record.clip_id == workload.clips[clip].id;
+        checker.require(is_in_order, ConsistentRecords, "request_order_mismatch");
+        checker
+    }
+
+    pub fn add_details(&mut self, details: String) {
+        self.details = details;
+    }
+
+    pub fn require(&mut self, is_satisfied: bool, promise: Promise, rule: &str) {
+        let (workload, RequestSummary { record, start_s, phone, clip, cell, .. }) = (self.workload, self.summary);
+        self.has_passed &= is_satisfied;
+        self.findings.check_rule(is_satisfied, promise, rule, || {
+            let ending = record.finished_at_s.map(|time_s| format!(" at {time_s:.3} s")).unwrap_or_default();
+            let (clip_id, outcome, details) = (&workload.clips[clip].id, record.outcome, &self.details);
+            let label = workload.phone_labels.get_label(workload.phones[phone].id);
+            format!("phone {label} in cell {cell} requested {clip_id:?} at {start_s} s: {outcome:?}{ending}{details}")
+        });
+    }
+
+    pub fn check_refusal(&mut self) {
+        let RequestSummary { record, start_s, .. } = self.summary;
+        let is_prompt = record.decided_at_s.is_some_and(|time_s| time_s - start_s <= MAX_REFUSAL_DELAY_S);
+        self.require(is_prompt, NoSilentDrop, "slow_refusal");
+    }
+
+    /// Checks the version, the sources of `readable_bytes` and, after a completion, the hash.
+    pub fn check_delivery(&mut self, versions: &[&VersionRecord], progress: &[(f64, u64)], readable_bytes: u64) {
+        let RequestSummary { record, start_s, .. } = self.summary;
+        let version = record.version.unwrap_or(0);
+        let published = versions.iter().find(|published| published.version == version);
+        let has_right_hash = published.is_some_and(|published| Some(&published.hash) == record.hash.as_ref());
+        self.require(has_right_hash || record.outcome != Outcome::Completed, Integrity, "wrong_hash");
+        let is_stale = versions.iter().any(|other| other.version > version && get_publish_time_s(other) < start_s);
+        self.require(!is_stale, Integrity, "stale_version");
+        let earliest_s = published.map_or(start_s, |published| get_publish_time_s(published).max(start_s));
+        self.require(record.finished_at_s >= Some(earliest_s), ConsistentRecords, "invalid_finish_time");
+        let bytes = record.get_source_bytes();
+        let byte_count = [bytes.cache, bytes.origin, bytes.xor, bytes.plain].into_iter().fold(0, u64::saturating_add);
+        self.require(byte_count >= readable_bytes, ConsistentRecords, "missing_bytes");
+        self.check_progress(progress, readable_bytes);
+    }
+
+    pub fn check_progress(&mut self, progress: &[(f64, u64)], readable_bytes: u64) {
+        let RequestSummary { record, start_s, .. } = self.summary;
+        let finish_s = record.finished_at_s.unwrap_or(f64::NEG_INFINITY);
+        let is_valid = is_progress_valid(progress, start_s, finish_s, readable_bytes);
+        self.require(is_valid, ConsistentRecords, "invalid_playback_record");
+    }
 }

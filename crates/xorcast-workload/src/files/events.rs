@@ -24,6 +24,7 @@ impl Event {
         };
         let (name, clip, cell, value) = match self.kind {
             Request { clip, .. } => ("request", Some(clip), None, None),
+            Play { clip, .. } => ("play", Some(clip), None, None),
             Cancel { clip, .. } => ("cancel", Some(clip), None, None),
             Seek { clip, share, .. } => ("seek", Some(clip), None, Some(share.to_string())),
             Prefetch { clip, .. } => ("prefetch", Some(clip), None, None),
@@ -128,6 +129,7 @@ impl EventParser<'_> {
         let parse_partition = |direction| parse_target().map(|target| CoordinatorPartition { target, direction });
         let kind = match row.get_text("event").to_ascii_lowercase().as_str() {
             "request" => Request { phone: parse_phone()?, clip: parse_clip()? },
+            "play" => Play { phone: parse_phone()?, clip: parse_clip()? },
             "cancel" => Cancel { phone: parse_phone()?, clip: parse_clip()? },
             "seek" => Seek { phone: parse_phone()?, clip: parse_clip()?, share: parse_share()? },
             "prefetch" => Prefetch { phone: parse_phone()?, clip: parse_clip()? },

@@ -8,6 +8,7 @@ mod links;
 mod moves;
 mod options;
 mod pauses;
+mod plays;
 mod presets;
 mod random_presets;
 mod seeks;
@@ -368,6 +369,8 @@ impl Generator<'_> {
             }
         }
         self.add_flash_crowd(&attendees);
+        self.add_feed_taps(&attendees);
+        self.convert_requests_to_plays();
     }
 
     /// Moves `count` attendees to the front, drawn in proportion to their ticket cells' demand, in random order.

@@ -124,6 +124,15 @@ pub struct GeneratorOptions {
     /// Share of requests whose player jumps to a random position within 5 s
     #[arg(long, help_heading = "Requests")]
     pub seek_share: f64,
+    /// Share of the taps that are plays instead of requests; it changes neither their times nor their clips
+    #[arg(long, help_heading = "Requests")]
+    pub play_share: f64,
+    /// Each requester swipes through up to this many clips, and cancels each that it leaves; 0 for no feed
+    #[arg(long = "feed-taps", help_heading = "Requests")]
+    pub feed_tap_count: u32,
+    /// Share of a feed's taps that are watched to the end; the others last a log-uniform time from 1 s to the end
+    #[arg(long, help_heading = "Requests")]
+    pub full_watch_share: f64,
     /// Cache quota of a phone
     #[arg(long, help_heading = "Phones")]
     pub storage_mb: f64,
@@ -253,7 +262,8 @@ impl GeneratorOptions {
     }
 
     pub(super) fn validate(&self) -> Result<(), WorkloadError> {
-        let event_count = self.count_phones() * (self.demand + self.burst_s / 60.0 + self.faults.len() as f64);
+        let tap_count = self.demand * f64::from(self.feed_tap_count.max(1));
+        let event_count = self.count_phones() * (tap_count + self.burst_s / 60.0 + self.faults.len() as f64);
         [
             ("--seed", self.seed as f64, 0.0, 9e18),
             ("--cells", self.cell_count.into(), 1.0, 4096.0),
@@ -277,6 +287,9 @@ impl GeneratorOptions {
             ("--repeat-share", self.repeat_share, 0.0, 1.0),
             ("--cancel-share", self.cancel_share, 0.0, 1.0),
             ("--seek-share", self.seek_share, 0.0, 1.0),
+            ("--play-share", self.play_share, 0.0, 1.0),
+            ("--feed-taps", self.feed_tap_count.into(), 0.0, 1e3),
+            ("--full-watch-share", self.full_watch_share, 0.0, 1.0),
             ("--storage-mb", self.storage_mb, 0.0, 1e6),
             ("--refusals", self.refusal_share, 0.0, 1.0),
             ("--refusal-spread", self.refusal_spread, 0.0, 1.0),

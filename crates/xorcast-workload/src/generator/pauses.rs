@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::{FaultKind, Generator, round_time};
-use crate::EventKind::{Cancel, PhoneCrash, PhonePause, PhoneResume, Request};
+use crate::EventKind::{Cancel, PhoneCrash, PhonePause, PhoneResume, Play, Request};
 use crate::check::MAX_REFUSAL_DELAY_S;
 
 /// The share of the phones with an open request that one fault pauses.
@@ -40,10 +40,10 @@ impl Generator<'_> {
         let earliest_s = start_s - self.workload.scenario.deadline_s;
         for &crate::Event { time_s, kind } in self.workload.events.iter().filter(|event| event.time_s > earliest_s) {
             match kind {
-                Request { phone, clip } if time_s < start_s - MAX_REFUSAL_DELAY_S => {
+                Request { phone, clip } | Play { phone, clip } if time_s < start_s - MAX_REFUSAL_DELAY_S => {
                     _ = open_requests.insert((phone, clip))
                 }
-                Request { phone, .. } if time_s < start_s => _ = excluded_phones.insert(phone),
+                Request { phone, .. } | Play { phone, .. } if time_s < start_s => _ = excluded_phones.insert(phone),
                 Cancel { phone, clip } if time_s < start_s => _ = open_requests.remove(&(phone, clip)),
                 PhoneCrash { phone } if time_s <= end_s => _ = excluded_phones.insert(phone),
                 PhoneResume { phone } if time_s >= start_s => _ = excluded_phones.insert(phone),

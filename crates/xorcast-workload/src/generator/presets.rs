@@ -21,6 +21,8 @@ pub enum Preset {
     Churn,
     /// Uneven and churn together, with front-loaded arrivals, absent phones and partial fills
     Mixed,
+    /// Reference with clips of 10 to 120 s; each fan plays up to 4 of them, for 1 s up to their end
+    Feed,
     /// Reference with 3 times the demand
     Overload,
     /// Reference with 40% of the requests for one unplaced clip
@@ -85,6 +87,9 @@ impl GeneratorOptions {
         repeat_share: 0.0,
         cancel_share: 0.0,
         seek_share: 0.0,
+        play_share: 0.0,
+        feed_tap_count: 0,
+        full_watch_share: 0.2,
         storage_mb: 1500.0,
         refusal_share: 0.3,
         refusal_spread: 0.0,
@@ -184,6 +189,7 @@ impl GeneratorOptions {
                 highlight_share: 0.0,
                 ..[Preset::Realistic, Preset::Uneven, Preset::Churn].into_iter().fold(self, Self::apply_preset)
             },
+            Preset::Feed => Self { min_clip_mb: 25.0, max_clip_mb: 300.0, feed_tap_count: 4, play_share: 1.0, ..self },
             Preset::Overload => Self { demand: 3.0, ..self },
             Preset::Unplaced => Self { unplaced_share: 0.4, ..self },
             Preset::Malicious => Self { malicious_share: 0.02, corrupt_share: 0.05, ..self },

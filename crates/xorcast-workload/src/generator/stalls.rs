@@ -6,7 +6,7 @@ use std::ops::Range;
 use xorcast_proto::CellId;
 
 use super::{Generator, STARTUP_S, round_time};
-use crate::EventKind::{self, BusRate, PhoneCrash, PhonePause, PhoneRestart, PhoneResume, Request};
+use crate::EventKind::{self, BusRate, PhoneCrash, PhonePause, PhoneRestart, PhoneResume, Play, Request};
 use crate::check::{EVENT_TOLERANCE_S, MAX_REFUSAL_DELAY_S};
 
 /// A phone or a cell has no stall if this many drawn periods overlap its other events.
@@ -14,7 +14,8 @@ const MAX_DRAW_COUNT: usize = 20;
 
 #[derive(Default)]
 struct PhoneSchedule {
-    request_times: Vec<f64>,
+    /// From each request or play to its last deadline.
+    request_periods: Vec<Range<f64>>,
     reserved_periods: Vec<Range<f64>>,
 }
 
@@ -23,11 +24,10 @@ impl Generator<'_> {
     pub(super) fn add_requester_stalls(&mut self) {
         self.sort_events();
         for (phone, schedule) in self.build_phone_schedules() {
-            if schedule.request_times.is_empty() || !self.draw_bool(self.options.stalled_requester_share) {
+            if schedule.request_periods.is_empty() || !self.draw_bool(self.options.stalled_requester_share) {
                 continue;
             }
-            let request_s = schedule.request_times[self.rng.usize(..schedule.request_times.len())];
-            let starts = request_s..request_s + self.options.deadline_s;
+            let starts = schedule.request_periods[self.rng.usize(..schedule.request_periods.len())].clone();
             self.add_stall(starts, &schedule.reserved_periods, PhonePause { phone }, PhoneResume { phone });
         }
     }
@@ -67,9 +67,10 @@ impl Generator<'_> {
             let schedule = schedules.entry(phone).or_default();
             schedule.reserved_periods.push(time_s..time_s);
             match kind {
-                Request { .. } => {
+                Request { clip, .. } | Play { clip, .. } => {
+                    let duration_s = if kind.is_play() { self.workload.clips[clip].duration_s } else { 0.0 };
                     let limit_s = time_s + MAX_REFUSAL_DELAY_S;
-                    schedule.request_times.push(time_s);
+                    schedule.request_periods.push(time_s..time_s + self.options.deadline_s + duration_s);
                     schedule.reserved_periods.push(limit_s - EVENT_TOLERANCE_S..limit_s);
                 }
                 PhoneCrash { .. } | PhonePause { .. } => _ = stop_times.insert(phone, time_s),

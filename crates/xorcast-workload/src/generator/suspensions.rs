@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use super::{BackgroundState, Generator, STARTUP_S, round_time};
 use crate::EventKind::{self, *};
+use crate::check::STARTUP_TARGET_S;
 use crate::{Event, Phone};
 
 /// An app resumes this long before a request.
@@ -49,7 +50,12 @@ impl Generator<'_> {
         let (mut foreground_periods, mut stopped_at_s, mut end_s) = (Vec::new(), None, f64::INFINITY);
         for &Event { time_s, kind } in events {
             match kind {
-                Request { .. } => {
+                Request { phone, clip } | Play { phone, clip } => {
+                    let playback_end_s = time_s + STARTUP_TARGET_S + self.workload.clips[clip].duration_s;
+                    let cancel =
+                        events.iter().find(|event| event.time_s >= time_s && event.kind == Cancel { phone, clip });
+                    let watch_end_s = cancel.map_or(playback_end_s, |cancel| cancel.time_s.min(playback_end_s));
+                    foreground_periods.extend(kind.is_play().then_some(time_s..watch_end_s + STARTUP_S));
                     let lead_s = self.draw_uniform(RESUME_LEAD_S.start, RESUME_LEAD_S.end);
                     foreground_periods.push(time_s - lead_s..time_s + options.foreground_s);
                     end_s = options.burst_s + options.deadline_s;
