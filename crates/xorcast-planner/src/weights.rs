@@ -2,7 +2,8 @@
 //!
 //! A weight is a price times an urgency. The price is the airtime that a piece of the request usually costs, so a
 //! partner that is hard to serve otherwise is preferred. The urgency paces each segment over its whole window, in which
-//! it meets the most partners. A lightly loaded cell needs no partners, and serves in order of due time instead.
+//! it meets the most partners. Plain transmissions would fill a lightly loaded bus before those arrive, so a segment
+//! that can expect partners takes them only to keep its pace. A cell without such a segment serves in order of due time.
 
 use arrayvec::ArrayVec;
 use xorcast_admission::Demand;
@@ -33,6 +34,9 @@ const PLAYBACK_PRICE_FACTOR: f64 = 1.5;
 /// grow without bound at the due time.
 const MAX_URGENCY: f32 = 2.0;
 
+/// On a lightly loaded bus, a segment waits for partners if [`estimate_price`] is below this (journal/waiting-for-partners.md).
+const MAX_WAITING_PRICE: f64 = 0.85;
+
 /// Returns the expected transmissions per piece for a sole requester of `clip` among `request_count` requests.
 pub fn estimate_price(cell: &Cell, clip: &Clip, request_count: f64) -> f64 {
     if !cell.is_coding() {
@@ -59,6 +63,8 @@ struct Pace {
     delivery_ratio: f32,
     /// Whether the segment counts as needing nothing, until [`Weights::resume_deferred_parts`].
     is_deferred: bool,
+    /// Whether plain transmissions are limited to the even pace.
+    expects_partners: bool,
 }
 
 #[derive(Debug, Default)]
@@ -76,11 +82,18 @@ impl Weights {
     /// `unplanned_counts` parallels `demands`: the pieces that the bus should still deliver.
     pub fn new(cell: &Cell, demands: &[Demand], unplanned_counts: &[f64], backlog_share: f64) -> Self {
         let slot_count = cell.queue.iter().max().map_or(0, |slot| slot + 1);
+        let is_loaded = backlog_share > PACING_BACKLOG_SHARE;
+        let expects_partners = |demand: &Demand| {
+            let clip = &cell.clips[cell.requests[demand.request].clip];
+            let partner_count = (cell.requests.len() - clip.requesters.len()) as f64;
+            !is_loaded && cell.tuning.is_paced && estimate_price(cell, clip, partner_count) < MAX_WAITING_PRICE
+        };
         let mut weights = Self {
             paces: vec![Pace::default(); slot_count * MAX_SEGMENTS],
             values: vec![f32::NEG_INFINITY; slot_count * MAX_SEGMENTS],
             member_values: vec![f32::NEG_INFINITY; (slot_count + 1) * SEGMENT_SET_COUNT],
-            is_paced: backlog_share > PACING_BACKLOG_SHARE && cell.tuning.is_paced && cell.is_multicast(),
+            is_paced: (is_loaded && cell.tuning.is_paced && cell.is_multicast())
+                || demands.iter().any(expects_partners),
         };
         weights.member_values[0] = 0.0;
         let mut order: Vec<_> = demands.iter().zip(unplanned_counts).filter(|(_, count)| **count > 0.0).collect();
@@ -103,6 +116,7 @@ impl Weights {
                 unplanned_count: unplanned_count as f32,
                 delivery_ratio: demand.delivery_ratio as f32,
                 is_deferred: demand.is_deferred,
+                expects_partners: expects_partners(demand),
             };
         }
         cell.queue.iter().for_each(|&slot| weights.update_values(slot));
@@ -119,6 +133,12 @@ impl Weights {
             }
         }
         has_resumed
+    }
+
+    /// Returns whether `part` should take no plain transmission that no obligation requires.
+    pub fn is_waiting_for_partners(&self, part: Part) -> bool {
+        let pace = &self.paces[part.to_index()];
+        pace.expects_partners && pace.unplanned_count < pace.even_piece_count
     }
 
     pub fn member_values(&self) -> &[f32] {

@@ -95,6 +95,20 @@ fn idle_bus_serves_a_request_at_once_without_the_origin() {
 }
 
 #[test]
+fn lightly_loaded_bus_waits_for_xor_partners() {
+    let count_transmissions = |is_paced| {
+        let tuning = xorcast_planner::Tuning { is_paced, ..Default::default() };
+        let mut cell = MockCell::new(create_parameters(), tuning, 120, SOURCE_PIECE_COUNT, 7);
+        cell.run_for(150.0, 0.4);
+        drain_and_assert_all_served(&mut cell);
+        let counts = cell.get_statistics().transmission_counts;
+        counts.iter().sum::<u64>() as f64 / cell.finished.len() as f64
+    };
+    let (waiting_count, immediate_count) = (count_transmissions(true), count_transmissions(false));
+    assert!(waiting_count < 0.95 * immediate_count, "transmissions per request: {waiting_count}, {immediate_count}");
+}
+
+#[test]
 fn silent_crash_of_two_thirds_of_the_sharers_makes_nothing_late() {
     let mut cell = create_cell(create_parameters(), 3);
     cell.run_for(25.0, 2.0);
