@@ -14,8 +14,8 @@ use tokio::task::{JoinHandle, JoinSet};
 use xorcast_api::ArchiveTransport;
 use xorcast_control::{CellStatistics, ControlConfig};
 use xorcast_net::{
-    Acceptor, Address, ClusterConfig, ConfigError, CoordinatorSecrets, HttpsListener, ReplicaAcceptor, ServerRole,
-    get_timestamp, step_clock,
+    Acceptor, Address, ClusterConfig, ConfigError, CoordinatorSecrets, HttpsListener, PhoneListener, ReplicaAcceptor,
+    ServerRole, get_timestamp, step_clock,
 };
 use xorcast_origin_core::ShareVoter;
 use xorcast_proto::{CellId, ReplicaIndex};
@@ -106,7 +106,7 @@ impl Coordinator {
         let phone_listener = open_listener(&phone_runtime, &addresses.phone_address)?;
         let peer_listener = open_listener(&replica_runtime, &addresses.peer_address)?;
         let api_listener = HttpsListener::new(open_listener(&api_runtime, &addresses.api_address)?, &secrets.tls)?;
-        let phone_acceptor = Acceptor::new(&config, &secrets.tls)?;
+        let phone_acceptor = Acceptor::for_listener(&config, &secrets.tls, PhoneListener::Replica(replica.0.into()))?;
         let peer_acceptor = ReplicaAcceptor::new(&config, &secrets.tls)?;
 
         let latest_config = watch::Sender::new(Arc::new(config.clone()));

@@ -65,6 +65,12 @@ impl Phone {
         result.map_err(|error| PhoneError::InvalidOptions { detail: error.to_string() })
     }
 
+    /// Sets the HTTP proxy of the device's network, such as `http://proxy:3128`, or none.
+    pub fn set_http_proxy(&self, url: Option<String>) -> Result<(), PhoneError> {
+        let result = self.call_phone(|phone| phone.set_http_proxy(url.as_deref()))?;
+        result.map_err(|error| PhoneError::InvalidOptions { detail: error.to_string() })
+    }
+
     /// Returns the gateway's base URL. It contains a secret that changes at each start.
     pub fn get_gateway_url(&self) -> Result<String, PhoneError> {
         self.call_phone(|phone| phone.get_gateway_url().to_owned())

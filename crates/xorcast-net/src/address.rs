@@ -13,7 +13,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use crate::resolver::{ResolveError, SYSTEM_RESOLVER};
 
 /// A connection attempt gets this long before that to the next address of its name begins.
-const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
+pub(crate) const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 /// Every phone reconnects when a server restarts. The kernel lowers this to its own limit.
 const LISTEN_BACKLOG: u32 = 65_535;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);

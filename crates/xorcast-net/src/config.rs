@@ -13,7 +13,7 @@ use xorcast_coding::VerifyingKey;
 use xorcast_proto::{CellId, ReplicaIndex, VenueParameters, list_successors};
 
 use crate::redaction::describe_toml_error;
-use crate::{Address, InvalidSetting, ServerRole, validate_config};
+use crate::{Address, AdvertisedAddresses, InvalidSetting, ServerRole, validate_config};
 
 /// File name of the cluster configuration within the directory that `xorcast init` creates.
 pub const CONFIG_FILE: &str = "cluster.toml";
@@ -39,6 +39,8 @@ pub struct ClusterConfig {
     /// The simulated buses. Empty in a venue with another radio back end.
     #[serde(default)]
     pub radios: Vec<RadioConfig>,
+    #[serde(default, skip_serializing_if = "AdvertisedAddresses::is_default")]
+    pub advertised: AdvertisedAddresses,
     pub trust: TrustAnchors,
 }
 
@@ -168,14 +170,6 @@ impl ClusterConfig {
     pub async fn resolve_server_names(&self) {
         let addresses = [ServerRole::Coordinator, ServerRole::Origin].map(|role| self.list_http_addresses(role));
         futures_util::future::join_all(addresses.concat().into_iter().map(Address::resolve_peers)).await;
-    }
-
-    /// Starts to resolve the names that a phone needs only later: those of the origins, and of other cells' servers.
-    pub fn prefetch_phone_names(&self) {
-        let origin_addresses = self.origins.iter().flat_map(|node| [&node.fetch_address, &node.http_address]);
-        let replica_addresses = self.coordinators.iter().map(|node| &node.phone_address);
-        let radio_addresses = self.radios.iter().map(|node| &node.address);
-        origin_addresses.chain(replica_addresses).chain(radio_addresses).for_each(Address::prefetch_name);
     }
 
     /// Fails if `latest` gives the server other addresses. Its old process must not act under its index any more.

@@ -48,6 +48,10 @@ impl ClusterConfig {
             settings.insert("replicas_per_phone".to_owned(), format!("{:?}", config.replicas_per_phone));
             settings.insert("emulate_control_rtt".to_owned(), config.emulate_control_rtt.to_string());
             settings.insert("radios".to_owned(), format!("a list of {}", config.radios.len()));
+            for (name, addresses) in [("venue", &config.advertised.venue), ("public", &config.advertised.public)] {
+                let addresses = Vec::from_iter(addresses.iter().map(ToString::to_string));
+                settings.insert(format!("advertised.{name}"), format!("{addresses:?}"));
+            }
             for role in [ServerRole::Coordinator, ServerRole::Origin, ServerRole::Radio] {
                 let address_lists = (0..).map(|index| config.list_addresses(role, index));
                 for (index, addresses) in address_lists.take_while(|addresses| !addresses.is_empty()).enumerate() {

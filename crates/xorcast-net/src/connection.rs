@@ -13,10 +13,11 @@ use xorcast_proto::PeerProtocol;
 
 use crate::delay::delay_stream;
 use crate::handshake::{answer_hello, send_hello};
+use crate::listener_check::require_listener;
 use crate::{
-    AcceptedStream, Address, Claims, ClusterConfig, ConfigError, ConnectionClass, MessageReader, MessageWriter,
-    ReceiveError, Rejection, ServerRole, ServerTls, TlsIdentity, Token, TokenError, build_client_tls, build_server_tls,
-    get_timestamp, is_other_authority, split_stream,
+    AcceptedStream, Address, Claims, ClusterConfig, ConfigError, ConnectionClass, ConnectionPath, Dialer,
+    MessageReader, MessageWriter, PhoneListener, ReceiveError, Rejection, ServerRole, ServerTls, TlsIdentity, Token,
+    TokenError, build_client_tls, build_server_tls, get_timestamp, is_other_authority, split_stream,
 };
 
 /// Both ends abandon a connection whose handshake takes longer.
@@ -45,13 +46,14 @@ pub struct Connector {
     role: ServerRole,
     token: Option<Token>,
     emulated_rtt: Duration,
+    dialer: Dialer,
 }
 
 impl Connector {
     /// Returns a phone's connector. It adds the configuration's emulated round trip time.
     pub fn for_phone(config: &ClusterConfig, role: ServerRole, token: Token) -> Result<Self, ConfigError> {
         let tls = Arc::new(build_client_tls(&config.trust, role, None)?).into();
-        Ok(Self { tls, role, token: Some(token), emulated_rtt: config.get_emulated_rtt() })
+        Ok(Self { tls, role, token: Some(token), emulated_rtt: config.get_emulated_rtt(), dialer: Dialer::new(config) })
     }
 
     /// Returns a phone's or an operator's connector to bus servers.
@@ -63,10 +65,15 @@ impl Connector {
     pub fn for_replica(config: &ClusterConfig, identity: &TlsIdentity) -> Result<Self, ConfigError> {
         let role = ServerRole::Coordinator;
         let tls = Arc::new(build_client_tls(&config.trust, role, Some(identity))?).into();
-        Ok(Self { tls, role, token: None, emulated_rtt: Duration::ZERO })
+        Ok(Self { tls, role, token: None, emulated_rtt: Duration::ZERO, dialer: Dialer::default() })
     }
 
-    /// Connects to `address`. The reader refuses messages above `max_message_bytes`.
+    /// Shares `dialer` with the phone's other clients.
+    pub fn with_dialer(self, dialer: Dialer) -> Self {
+        Self { dialer, ..self }
+    }
+
+    /// Connects to the server that listens on `address`. The reader refuses messages above `max_message_bytes`.
     pub async fn connect(
         &self,
         address: &Address,
@@ -80,39 +87,57 @@ impl Connector {
         &self,
         address: &Address,
         max_message_bytes: usize,
-        observe_bytes: impl FnMut(&[u8]) + Send + Sync + Unpin + 'static,
+        observe_bytes: impl FnMut(&[u8]) + Clone + Send + Sync + Unpin + 'static,
     ) -> Result<(MessageReader, MessageWriter), ConnectError> {
         run_handshake(async {
-            let stream = address.connect().await?;
-            if self.role == ServerRole::Coordinator && self.token.is_some() {
-                socket2::SockRef::from(&stream).set_tcp_keepalive(&crate::address::PHONE_KEEPALIVE)?;
-            }
-            if self.emulated_rtt.is_zero() {
-                let stream = InspectReader::new(stream, observe_bytes);
-                return Ok(split_connection(self.greet_server(stream).await?, max_message_bytes));
-            }
-            // The TCP handshake takes one round trip.
-            tokio::time::sleep(self.emulated_rtt).await;
-            let stream = InspectReader::new(delay_stream(stream, self.emulated_rtt / 2), observe_bytes);
-            Ok(split_connection(self.greet_server(stream).await?, max_message_bytes))
+            let (connection, path) = if self.emulated_rtt.is_zero() {
+                let wrap_stream = |stream| std::future::ready(InspectReader::new(stream, observe_bytes.clone()));
+                let (stream, path) = self.greet_server(address, wrap_stream).await?;
+                (split_connection(stream, max_message_bytes), path)
+            } else {
+                let wrap_stream = |stream| async {
+                    // The TCP handshake takes one round trip.
+                    tokio::time::sleep(self.emulated_rtt).await;
+                    InspectReader::new(delay_stream(stream, self.emulated_rtt / 2), observe_bytes.clone())
+                };
+                let (stream, path) = self.greet_server(address, wrap_stream).await?;
+                (split_connection(stream, max_message_bytes), path)
+            };
+            let (mut reader, writer) = connection;
+            reader.path = Some(Box::new(path));
+            Ok((reader, writer))
         })
         .await
     }
 
     /// Like [`Self::connect`], but returns the TLS stream and adds no emulated round trip time.
     pub async fn connect_stream(&self, address: &Address) -> Result<client::TlsStream<TcpStream>, ConnectError> {
-        run_handshake(async { Ok(self.greet_server(address.connect().await?).await?.0) }).await
+        let ((stream, _), _) = run_handshake(self.greet_server(address, std::future::ready)).await?;
+        Ok(stream)
     }
 
-    async fn greet_server<S>(&self, stream: S) -> Result<(client::TlsStream<S>, PeerProtocol), ConnectError>
+    async fn greet_server<S, F>(
+        &self,
+        address: &Address,
+        wrap_stream: impl Fn(TcpStream) -> F,
+    ) -> Result<((client::TlsStream<S>, PeerProtocol), ConnectionPath), ConnectError>
     where
         S: AsyncRead + AsyncWrite + Unpin,
+        F: Future<Output = S>,
     {
-        let mut stream = self.tls.connect(self.role.get_server_name(), stream).await.map_err(|error| {
+        let wrap_stream = &wrap_stream;
+        let run_tls_handshake = |stream: TcpStream, server_name: Option<_>| async move {
+            if self.role == ServerRole::Coordinator && self.token.is_some() {
+                socket2::SockRef::from(&stream).set_tcp_keepalive(&crate::address::PHONE_KEEPALIVE)?;
+            }
+            let server_name = server_name.unwrap_or_else(|| self.role.get_server_name());
+            self.tls.connect(server_name, wrap_stream(stream).await).await
+        };
+        let (mut stream, path) = self.dialer.connect(address, run_tls_handshake).await.map_err(|error| {
             if is_other_authority(&error) { ConnectError::Rejected(Rejection::OutdatedConfig) } else { error.into() }
         })?;
         let protocol = send_hello(&mut stream, self.token.clone()).await?;
-        Ok((stream, protocol))
+        Ok(((stream, protocol), path))
     }
 }
 
@@ -131,6 +156,16 @@ impl Acceptor {
             token_key: Arc::new(config.trust.token_key),
             clock_lead: Duration::ZERO,
         })
+    }
+
+    /// Like [`Self::new`], but fails the TLS handshake of a client that has dialed another listener than `listener`.
+    pub fn for_listener(
+        config: &ClusterConfig,
+        identity: &TlsIdentity,
+        listener: PhoneListener,
+    ) -> Result<Self, ConfigError> {
+        let tls = ServerTls::new(require_listener(build_server_tls(identity, None)?, listener));
+        Ok(Self { tls, ..Self::new(config, identity)? })
     }
 
     /// Checks expiries by a clock that is `clock_lead` behind this process's.

@@ -87,6 +87,7 @@ pub struct MessageReader {
     buffer: BytesMut,
     pub(crate) max_message_bytes: usize,
     pub(crate) peer_protocol: PeerProtocol,
+    pub(crate) path: Option<Box<crate::ConnectionPath>>,
 }
 
 impl MessageReader {
@@ -96,12 +97,18 @@ impl MessageReader {
             buffer: BytesMut::new(),
             max_message_bytes,
             peer_protocol: PeerProtocol::default(),
+            path: None,
         }
     }
 
     /// Returns what the peer has announced in the handshake.
     pub fn get_peer_protocol(&self) -> &PeerProtocol {
         &self.peer_protocol
+    }
+
+    /// Returns how a [`crate::Connector`] has reached the server.
+    pub fn get_path(&self) -> Option<&crate::ConnectionPath> {
+        self.path.as_deref()
     }
 
     /// Returns the next message. Cancel safe. After an error, the caller closes the connection.

@@ -121,6 +121,7 @@ impl ClusterSetup {
             coordinators,
             origins,
             radios,
+            advertised: Default::default(),
             trust,
         };
         validate_config(&config)?;

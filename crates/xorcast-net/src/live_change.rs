@@ -98,6 +98,8 @@ impl ClusterConfig {
             coordinators: _,
             origins,
             radios,
+            // Only new connections of phones use them.
+            advertised: _,
         } = self;
         let get_verb = |key: &str| match key {
             "venue.bus_mbit_s" if next.venue.bus_mbit_s < venue.bus_mbit_s => "lower",
@@ -151,6 +153,7 @@ mod tests {
         let edits: [Edit; _] = [
             |config| config.venue.bus_mbit_s *= 2.0,
             |config| (config.venue.forecast_request_share, config.venue.forecast_burst_s) = (1.0, 10.0),
+            |config| config.advertised.public.push("video.test:443".parse().unwrap()),
             RAISE_CAP,
             MOVE_REPLICA,
             MOVE_ORIGIN,

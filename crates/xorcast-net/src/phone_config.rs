@@ -1,6 +1,6 @@
 //! The configuration as a phone reads it. An app outlives server releases, so it skips what it does not know.
 //!
-//! A later release may add keys and schemes, and widen the range of any key that phones do not use.
+//! A later release may add keys, schemes and forms of advertised addresses, and widen the range of any key that phones do not use.
 
 use std::path::Path;
 
@@ -10,7 +10,7 @@ use toml::Value;
 use xorcast_proto::{Scheme, VenueParameters};
 
 use crate::config::{parse_file, parse_toml};
-use crate::{ClusterConfig, ConfigError, redact_secrets, validate_config};
+use crate::{AdvertisedAddress, ClusterConfig, ConfigError, redact_secrets, validate_config};
 
 impl ClusterConfig {
     /// Like [`Self::load`], with [`Self::parse_for_phone`].
@@ -24,6 +24,10 @@ impl ClusterConfig {
         let scheme = table.get_mut("venue").and_then(|venue| venue.get_mut("scheme"));
         if let Some(scheme) = scheme.filter(|scheme| Value::clone(scheme).try_into::<Scheme>().is_err()) {
             *scheme = Scheme::default().as_str().into();
+        }
+        let lists = table.get_mut("advertised").and_then(Value::as_table_mut).into_iter().flatten();
+        for addresses in lists.filter_map(|(_, list)| list.as_array_mut()) {
+            addresses.retain(|address| address.clone().try_into::<AdvertisedAddress>().is_ok());
         }
         let config: Self = serde_path_to_error::deserialize(KnownKeys(table.into())).map_err(|error| {
             ConfigError::Syntax(format!("key `{}`: {}", error.path(), redact_secrets(error.inner().message())))

@@ -11,9 +11,12 @@ use hyper_util::rt::TokioIo;
 use tokio::io::BufReader;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::pki_types::ServerName;
 use xorcast_api::ErrorBody;
 use xorcast_coding::{VerifyingKey, digest_piece, digest_piece_list};
-use xorcast_net::{Address, ClusterConfig, ConfigError, HANDSHAKE_TIMEOUT, ServerRole, Token, build_client_tls};
+use xorcast_net::{
+    Address, ClusterConfig, ConfigError, Dialer, HANDSHAKE_TIMEOUT, ServerRole, Token, build_client_tls,
+};
 use xorcast_proto::{FillGrant, Geometry, Hash, PieceIndex, Signed};
 
 use crate::protocol::{
@@ -45,6 +48,7 @@ pub enum FillError {
 /// Connects at the first download, and keeps the connection until it is dropped.
 pub struct FillClient {
     tls: TlsConnector,
+    dialer: Dialer,
     addresses: Vec<Address>,
     origin_index: usize,
     origin_key: VerifyingKey,
@@ -58,6 +62,7 @@ impl FillClient {
     pub fn new(config: &ClusterConfig, token: &Token) -> Result<Self, ConfigError> {
         Ok(Self {
             tls: Arc::new(build_client_tls(&config.trust, ServerRole::Origin, None)?).into(),
+            dialer: Dialer::new(config),
             addresses: config.origins.iter().map(|origin| origin.http_address.clone()).collect(),
             // Token IDs are random, so the origins share the fill evenly.
             origin_index: token.read_unverified_claims().map_or(0, |claims| claims.id as usize % config.origins.len()),
@@ -67,6 +72,11 @@ impl FillClient {
             connection: None,
             is_paused: Box::new(|| false),
         })
+    }
+
+    /// Shares `dialer` with the phone's other clients.
+    pub fn with_dialer(self, dialer: Dialer) -> Self {
+        Self { dialer, ..self }
     }
 
     /// While `is_paused` returns `true`, a download of pieces stops reading, so TCP leaves the link to other transfers.
@@ -253,8 +263,12 @@ impl FillClient {
         {
             return Ok(connection);
         }
-        let stream = BufReader::with_capacity(SOCKET_BUFFER_BYTES, address.connect().await?);
-        let stream = Box::pin(self.tls.connect(address.host.clone().try_into()?, stream)).await?;
+        let (tls, host_name) = (&self.tls, ServerName::try_from(address.host.clone())?);
+        let run_tls_handshake = |stream, server_name: Option<_>| {
+            let stream = BufReader::with_capacity(SOCKET_BUFFER_BYTES, stream);
+            tls.connect(server_name.unwrap_or_else(|| host_name.clone()), stream)
+        };
+        let (stream, _) = Box::pin(self.dialer.connect(address, run_tls_handshake)).await?;
         let (connection, driver) = http1::Builder::new()
             .read_buf_exact_size(Some(SOCKET_BUFFER_BYTES))
             .handshake(TokioIo::new(Box::new(stream)))

@@ -8,7 +8,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
 use xorcast_api::ArchiveTransport;
 use xorcast_net::{
-    Acceptor, ClusterConfig, ConfigError, HttpsListener, OriginSecrets, ServerRole, build_https_client,
+    Acceptor, ClusterConfig, ConfigError, HttpsListener, OriginSecrets, PhoneListener, ServerRole, build_https_client,
     create_https_client_builder, serve_http,
 };
 use xorcast_origin_core::OriginConfig;
@@ -92,7 +92,8 @@ impl OriginServer {
         let store = Store::open(&data_directory, config.venue.geometry)?;
         let open_log = |path: PathBuf| EgressLog::open(&path).map_err(|cause| StartError::EgressLog { path, cause });
         let egress_log = egress_log.map(open_log).transpose()?;
-        let (fetch_listener, acceptor) = (addresses.fetch_address.listen()?, Acceptor::new(&config, &secrets.tls)?);
+        let fetch_listener = addresses.fetch_address.listen()?;
+        let acceptor = Acceptor::for_listener(&config, &secrets.tls, PhoneListener::Fetch(origin_index))?;
         let http_listener = HttpsListener::new(addresses.http_address.listen()?, &secrets.tls)?;
         let http_listener = http_listener.with_policy(fetch::HTTP_ACCEPT_POLICY);
         let coordinator_client = build_https_client(&config, ServerRole::Coordinator, Some(&secrets.token))?;

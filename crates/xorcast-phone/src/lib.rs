@@ -45,7 +45,7 @@ pub use phone::Phone;
 pub use request::{Clip, ClipRequest, ClipStream};
 pub use settings::SharingLimits;
 pub use status::Status;
-pub use xorcast_net::{ClusterConfig, ConnectionFault, Rejection, Token};
+pub use xorcast_net::{ClusterConfig, ConnectionFault, InvalidProxy, Rejection, Token};
 pub use xorcast_phone_core::placement::FillProgress;
 pub use xorcast_phone_core::{Battery, ClipVersion, DownloadError};
 pub use xorcast_proto::{CellId, MediaType, RefusalReason, Rendition, SourceBytes};

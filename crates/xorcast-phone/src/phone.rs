@@ -67,6 +67,13 @@ impl Phone {
         self.driver.update_credentials(cluster, token)
     }
 
+    /// Sets the HTTP proxy of the device's network, such as `http://proxy:3128`, for the addresses that the phone does
+    /// not reach directly. Until the first call, `HTTPS_PROXY` and `NO_PROXY` apply.
+    pub fn set_http_proxy(&self, url: Option<&str>) -> Result<(), xorcast_net::InvalidProxy> {
+        self.driver.set_proxy_settings(url.map(xorcast_net::ProxySettings::from_url).transpose()?);
+        Ok(())
+    }
+
     /// Returns the gateway's base URL. It contains a secret that changes at each start.
     pub fn get_gateway_url(&self) -> &str {
         self.driver.gateway.probe_listener();

@@ -29,8 +29,12 @@ impl Radio {
     /// Connects in the background, and again after a failure or a move to a cell of another server.
     /// The phone is in `default_cell` unless an operator has set its cell. Requires a Tokio runtime.
     pub fn connect_to_bus(config: &ClusterConfig, token: Token, default_cell: CellId) -> Result<Self, ConfigError> {
-        let (servers, connector) = (config.radios.clone(), Connector::for_radio(config, token)?);
-        Ok(Self::spawn(async move |commands, events| {
+        Ok(Self::connect_with(Connector::for_radio(config, token)?, config.radios.clone(), default_cell))
+    }
+
+    /// Like [`Self::connect_to_bus`], with a `connector` from [`Connector::for_radio`].
+    pub fn connect_with(connector: Connector, servers: Vec<RadioConfig>, default_cell: CellId) -> Self {
+        Self::spawn(async move |commands, events| {
             let backoff = Backoff::new(get_timestamp(), RETRY_DELAYS);
             let mut client = BusClient {
                 commands: &commands,
@@ -49,7 +53,7 @@ impl Radio {
                     Err(error) => client.handle_failure(server, error).await,
                 }
             }
-        }))
+        })
     }
 }
 

@@ -7,6 +7,7 @@ mod api_command;
 mod config_change;
 mod harness_command;
 mod logging;
+mod nginx_config;
 mod pending_keys;
 mod replay_command;
 mod server_command;

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use xorcast_net::{Address, ClusterConfig, ConfigError, ConnectError, Connector, ServerRole, Token};
+use xorcast_net::{Address, ClusterConfig, ConfigError, ConnectError, Connector, Dialer, ServerRole, Token};
 use xorcast_proto::timing::{ORIGIN_IDLE_TIMEOUT, ORIGIN_KEEPALIVE_INTERVAL};
 use xorcast_proto::{OriginRequest, OriginResponse};
 
@@ -32,6 +32,7 @@ pub enum FetchEvent {
 /// Connects to each origin at the first request for it. Dropping the client closes the connections.
 pub struct FetchClient {
     connector: Connector,
+    dialer: Dialer,
     origins: Vec<(Address, Option<Connection>)>,
     tasks: JoinSet<()>,
     meter: Arc<TransferMeter>,
@@ -47,8 +48,10 @@ struct Connection {
 impl FetchClient {
     pub fn new(config: &ClusterConfig, token: Token) -> Result<Self, ConfigError> {
         let (response_sender, responses) = mpsc::channel(MAX_QUEUED_RESPONSES);
+        let dialer = Dialer::new(config);
         Ok(Self {
-            connector: Connector::for_phone(config, ServerRole::Origin, token)?,
+            connector: Connector::for_phone(config, ServerRole::Origin, token)?.with_dialer(dialer.clone()),
+            dialer,
             origins: config.origins.iter().map(|origin| (origin.fetch_address.clone(), None)).collect(),
             tasks: JoinSet::new(),
             meter: Arc::default(),
@@ -57,9 +60,14 @@ impl FetchClient {
         })
     }
 
+    /// Shares `dialer` with the phone's other clients.
+    pub fn with_dialer(self, dialer: Dialer) -> Self {
+        Self { connector: self.connector.with_dialer(dialer.clone()), dialer, ..self }
+    }
+
     /// Uses a later configuration for new connections, and closes those to origins that have moved.
     pub fn update_config(&mut self, config: &ClusterConfig, token: Token) -> Result<(), ConfigError> {
-        self.connector = Connector::for_phone(config, ServerRole::Origin, token)?;
+        self.connector = Connector::for_phone(config, ServerRole::Origin, token)?.with_dialer(self.dialer.clone());
         for (index, origin) in config.origins.iter().enumerate() {
             match self.origins.get_mut(index) {
                 Some((address, connection)) if *address != origin.fetch_address => {

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use xorcast_net::{ClusterConfig, ConfigError, Connector, ServerRole, Token, replace_file};
+use xorcast_net::{ClusterConfig, ConfigError, Connector, Dialer, ProxySettings, ServerRole, Token, replace_file};
 use xorcast_proto::{ConfigUpdate, Timestamp};
 
 use super::Driver;
@@ -11,6 +11,8 @@ use crate::files::{WRITE_RETRY_INTERVAL, run_blocking};
 use crate::{CredentialError, PhoneOptions};
 
 const RENEWED_TOKEN_FILE: &str = "renewed-token";
+/// Has one advertised address per line.
+const FALLBACK_ADDRESSES_FILE: &str = "fallback-addresses";
 
 /// What the phone needs to connect to any server.
 pub(super) struct Credentials {
@@ -20,11 +22,22 @@ pub(super) struct Credentials {
 }
 
 impl Credentials {
-    pub fn new(cluster: ClusterConfig, token: Token) -> Result<Arc<Self>, ConfigError> {
-        let replica_connector = Connector::for_phone(&cluster, ServerRole::Coordinator, token.clone())?;
-        cluster.prefetch_phone_names();
+    pub fn new(cluster: ClusterConfig, token: Token, dialer: &Dialer) -> Result<Arc<Self>, ConfigError> {
+        let replica_connector =
+            Connector::for_phone(&cluster, ServerRole::Coordinator, token.clone())?.with_dialer(dialer.clone());
+        dialer.update_config(&cluster);
+        dialer.prefetch_names();
         Ok(Arc::new(Self { cluster, token, replica_connector }))
     }
+}
+
+/// Blocks. Returns a dialer with the addresses of the app's configuration, and those that have worked before.
+pub(super) fn load_dialer(options: &PhoneOptions) -> Dialer {
+    let dialer = Dialer::new(&options.cluster);
+    let text = std::fs::read_to_string(options.data_directory.join(FALLBACK_ADDRESSES_FILE)).unwrap_or_default();
+    dialer.set_fallbacks(text.lines().filter_map(|line| line.parse().ok()).collect());
+    dialer.set_proxy_settings(Some(ProxySettings::from_environment()));
+    dialer
 }
 
 /// Replaces the app's configuration and token with the stored ones, if those are later.
@@ -48,7 +61,15 @@ fn select_token(cluster: &ClusterConfig, token: &Token, renewed_token: Option<To
     renewed_token.filter(is_better).unwrap_or_else(|| token.clone())
 }
 
-fn save_credentials(credentials: &Credentials, directory: &Path, is_token_renewed: bool) -> Result<(), ConfigError> {
+/// The addresses that work are stored before a configuration that may lack them.
+fn save_credentials(
+    credentials: &Credentials,
+    dialer: &Dialer,
+    directory: &Path,
+    is_token_renewed: bool,
+) -> Result<(), ConfigError> {
+    let text = String::from_iter(dialer.list_fallbacks().iter().map(|address| format!("{address}\n")));
+    replace_file(&directory.join(FALLBACK_ADDRESSES_FILE), &text, 0o600)?;
     if is_token_renewed {
         replace_file(&directory.join(RENEWED_TOKEN_FILE), credentials.token.as_str(), 0o600)?;
     }
@@ -58,6 +79,12 @@ fn save_credentials(credentials: &Credentials, directory: &Path, is_token_renewe
 impl Driver {
     pub(super) fn get_credentials(&self) -> Arc<Credentials> {
         self.credentials.borrow().clone()
+    }
+
+    /// Connections that are open stay so, and failed ones are repeated at once.
+    pub fn set_proxy_settings(&self, settings: Option<ProxySettings>) {
+        self.dialer.set_proxy_settings(settings);
+        self.connection_retries.send_replace(());
     }
 
     /// The update is in effect before the connection's next message is read.
@@ -116,7 +143,7 @@ impl Driver {
             let cluster = choose_config(&current.cluster)?;
             let token = choose_token(&cluster, &current.token);
             if cluster != current.cluster || token != current.token {
-                let credentials = Credentials::new(cluster, token)?;
+                let credentials = Credentials::new(cluster, token, &self.dialer)?;
                 let ClusterConfig { venue, origins, trust, .. } = &credentials.cluster;
                 delivery.set_venue(venue, origins.len(), trust.origin_key);
                 self.credentials.send_replace(credentials);
@@ -139,12 +166,15 @@ impl Driver {
             let is_recreated = tokio::select! {
                 _ = updates.wait_for(|latest| latest.cluster != saved.0 || latest.token != saved.1) => false,
                 _ = recreations.changed() => true,
+                () = self.dialer.wait_for_new_fallback() => false,
                 () = tokio::time::sleep(WRITE_RETRY_INTERVAL), if has_failed => false,
             };
-            let (credentials, directory) = (self.get_credentials(), options.data_directory.clone());
+            let (credentials, dialer, directory) =
+                (self.get_credentials(), self.dialer.clone(), options.data_directory.clone());
             is_token_unsaved |= is_recreated || credentials.token != saved.1;
             saved = (credentials.cluster.clone(), credentials.token.clone());
-            let result = run_blocking(move || save_credentials(&credentials, &directory, is_token_unsaved)).await;
+            let result =
+                run_blocking(move || save_credentials(&credentials, &dialer, &directory, is_token_unsaved)).await;
             if let (Err(error), false) = (&result, has_failed) {
                 tracing::warn!(%error, "cannot store the cluster's configuration");
             }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
@@ -115,10 +115,10 @@ impl super::Driver {
         let (mut backoff, mut was_connected) = (Backoff::new(get_timestamp(), RECONNECT_DELAYS), false);
         let (mut resumptions, mut replacement) = (self.resumptions.subscribe(), None);
         let connect = || async {
-            let (credentials, started_at) = (self.get_credentials(), Instant::now());
+            let credentials = self.get_credentials();
             let result = credentials.replica_connector.connect(address, MAX_MESSAGE_BYTES).await;
-            if result.is_ok() {
-                let round_trip = started_at.elapsed() / HANDSHAKE_ROUND_TRIPS;
+            if let Some(path) = result.as_ref().ok().and_then(|(reader, _)| reader.get_path()) {
+                let round_trip = path.started_at.elapsed() / HANDSHAKE_ROUND_TRIPS;
                 self.update_delivery(|delivery, now, outputs| delivery.record_round_trip(now, round_trip, outputs));
             }
             (result, credentials)
@@ -139,7 +139,7 @@ impl super::Driver {
                 Ok((reader, writer)) => {
                     backoff.record_connection(get_timestamp());
                     // The phone can have been offline at its start, and each network has its own name servers.
-                    credentials.cluster.prefetch_phone_names();
+                    self.dialer.prefetch_names();
                     let sender = writer.spawn_sender(MAX_MESSAGE_BYTES);
                     let datagrams = Arc::new(DatagramClient::new(self.get_credentials().cluster.get_emulated_rtt()));
                     self.set_replica_sender(
@@ -153,11 +153,12 @@ impl super::Driver {
                         );
                     }
                     // With its own task, an order does not poll this one's many futures. Dropping the set ends it.
-                    let (mut tasks, driver, client, address) =
-                        (JoinSet::new(), self.clone(), datagrams.clone(), address.clone());
-                    tasks.spawn(async move {
-                        client.run(&address, |message| driver.pass_message_to_delivery(replica, message)).await
-                    });
+                    let (mut tasks, driver, client) = (JoinSet::new(), self.clone(), datagrams.clone());
+                    if let Some(address) = reader.get_path().and_then(|path| path.datagram_address.clone()) {
+                        tasks.spawn(async move {
+                            client.run(&address, |message| driver.pass_message_to_delivery(replica, message)).await
+                        });
+                    }
                     let tester = ConnectionTester::default();
                     let error = tokio::select! {
                         error = self.receive_replica_messages(replica, reader, &datagrams, &tester) => error,
@@ -309,8 +310,27 @@ impl super::Driver {
         });
     }
 
-    pub(super) async fn run_route_monitor(self: Arc<Self>, server: Address) {
-        xorcast_net::watch_route(&server, || self.network_changes.send_replace(())).await;
+    pub(super) async fn run_route_monitor(self: Arc<Self>) {
+        let handle_change = || {
+            self.dialer.reset_preference();
+            self.network_changes.send_replace(());
+        };
+        let mut updates = self.credentials.subscribe();
+        loop {
+            let address =
+                self.dialer.get_probe_address(&updates.borrow_and_update().cluster.coordinators[0].phone_address);
+            let has_other_address = |latest: &Arc<Credentials>| {
+                self.dialer.get_probe_address(&latest.cluster.coordinators[0].phone_address) != address
+            };
+            let watch_route = async {
+                xorcast_net::watch_route(&address, handle_change).await;
+                std::future::pending().await
+            };
+            tokio::select! {
+                () = watch_route => {}
+                _ = updates.wait_for(has_other_address) => {}
+            }
+        }
     }
 
     pub(super) async fn run_fetches(

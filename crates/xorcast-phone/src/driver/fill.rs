@@ -146,6 +146,7 @@ impl CacheWriter {
         let credentials = self.driver.get_credentials();
         let client = FillClient::new(&credentials.cluster, &credentials.token)
             .map_err(|error| FillError::Origin(error.to_string()))?
+            .with_dialer(self.driver.dialer.clone())
             .with_pause_condition(self.driver.build_downlink_condition());
         Ok(self.options.fill_origin.into_iter().fold(client, FillClient::with_first_origin))
     }

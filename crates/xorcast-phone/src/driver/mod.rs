@@ -32,7 +32,7 @@ use xorcast_origin_client::FetchClient;
 use xorcast_phone_core::PhoneConfig;
 use xorcast_proto::{CellId, PhoneId, ReplicaIndex, Timestamp};
 
-use self::configuration::{Credentials, load_latest_credentials};
+use self::configuration::{Credentials, load_dialer, load_latest_credentials};
 use self::delivery::{DeliveryState, OutputQueues};
 use self::fill::CacheWriter;
 use self::placement::PlacementState;
@@ -73,6 +73,7 @@ pub(crate) struct Driver {
     /// Notified when a connection to a replica has died without a packet, as those to the origins then have.
     silent_failures: Notify,
     clock_polled_at: Mutex<Timestamp>,
+    dialer: xorcast_net::Dialer,
     credentials: watch::Sender<Arc<Credentials>>,
     /// The token that the app has last supplied. `credentials` can have its renewal.
     app_token: Mutex<xorcast_net::Token>,
@@ -87,7 +88,7 @@ pub(crate) struct Driver {
 impl Driver {
     pub async fn start(options: PhoneOptions, tasks: &mut JoinSet<()>) -> Result<Arc<Self>, StartError> {
         let app_token = Mutex::new(options.token.clone());
-        let options = run_blocking(move || load_latest_credentials(options)).await;
+        let (dialer, options) = run_blocking(move || (load_dialer(&options), load_latest_credentials(options))).await;
         let phone = validate_options(&options)?;
         let PhoneOptions { cluster, token, data_directory, .. } = &options;
         let (path, piece_bytes) = (data_directory.clone(), cluster.venue.geometry.piece_bytes() as usize);
@@ -121,7 +122,7 @@ impl Driver {
         let [(urgent_jobs, urgent_queue), (offer_jobs, offer_queue)] = [(); 2].map(|()| mpsc::unbounded_channel());
         let (cache_operations, cache_queue) = mpsc::unbounded_channel();
         let (queued_orders, order_queue) = mpsc::channel(MAX_QUEUED_ORDERS);
-        let credentials = Credentials::new(cluster.clone(), token.clone())?;
+        let credentials = Credentials::new(cluster.clone(), token.clone(), &dialer)?;
         let driver = Arc::new(Self {
             delivery: Mutex::new(DeliveryState::new(machine, OutputQueues { radio, origins, urgent_jobs, offer_jobs })),
             placement: Mutex::new(PlacementState::new(&options, storage.clone(), cache_operations)),
@@ -150,6 +151,7 @@ impl Driver {
             clock_polled_at: Mutex::new(xorcast_net::get_timestamp()),
             credentials: watch::Sender::new(credentials.clone()),
             app_token,
+            dialer,
             runtime: tokio::runtime::Handle::current(),
             cell: watch::Sender::new(options.ticket_cell),
             storage,
@@ -171,8 +173,13 @@ impl Driver {
         for replica in (0..cluster.coordinators.len() as u8).map(ReplicaIndex) {
             tasks.spawn(driver.clone().run_replica_link(replica));
         }
-        tasks.spawn(driver.clone().run_route_monitor(cluster.coordinators[0].phone_address.clone()));
-        tasks.spawn(driver.clone().run_fetches(FetchClient::new(cluster, token.clone())?, origin_queue));
+        tasks.spawn(driver.clone().run_route_monitor());
+        tasks.spawn(
+            driver.clone().run_fetches(
+                FetchClient::new(cluster, token.clone())?.with_dialer(driver.dialer.clone()),
+                origin_queue,
+            ),
+        );
         if let Some(radio) = driver.open_radio(&options, phone).map_err(StartError::Radio)? {
             driver.attach_radio(&radio);
             tasks.spawn(driver.clone().run_radio(radio, options.clone(), phone, credentials));

@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
+use xorcast_net::Connector;
 use xorcast_proto::PhoneId;
 use xorcast_proto::timing::LEASE_DURATION;
 use xorcast_radio::{EventBatch, MulticastConfig, Radio, RadioEvent};
@@ -29,7 +30,12 @@ impl Driver {
         Ok(match options.radio {
             RadioBackEnd::None => None,
             RadioBackEnd::Bus => {
-                Some(Radio::connect_to_bus(cluster, token.clone(), options.ticket_cell).map_err(io::Error::other)?)
+                let connector = Connector::for_radio(cluster, token.clone()).map_err(io::Error::other)?;
+                Some(Radio::connect_with(
+                    connector.with_dialer(self.dialer.clone()),
+                    cluster.radios.clone(),
+                    options.ticket_cell,
+                ))
             }
             RadioBackEnd::Multicast { group, interface } => {
                 let config = MulticastConfig { phone, group, interface, mbit_s: cluster.venue.bus_mbit_s };

@@ -5,10 +5,11 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use xorcast_api::ApiError;
-use xorcast_net::{Address, ClusterConfig, replace_file};
+use xorcast_net::{Address, AdvertisedAddress, AdvertisedAddresses, ClusterConfig, replace_file};
 
 use crate::api_command::{ApiArguments, block_on};
 use crate::config_change::{ConfigChange, lock_directory, save_public_files};
+use crate::nginx_config::format_nginx_config;
 use crate::wait_arguments::WaitArguments;
 
 /// Holds the number of cells that `add-cell` sets, until that command has succeeded.
@@ -46,6 +47,25 @@ enum Action {
         #[arg(long, value_parser = clap::value_parser!(u16).range(1..=65_533))]
         first_port: Option<u16>,
     },
+    /// Replace the addresses that phones dial.
+    ///
+    /// An address is `direct` for the servers' own, HOST:PORT of a load balancer that routes by the TLS server name, or
+    /// *.DOMAIN:PORT for a host name per listener.
+    #[group(required = true)]
+    Advertise {
+        /// The addresses that phones try first, separated by commas.
+        #[arg(long, value_name = "ADDRESSES", value_delimiter = ',')]
+        venue: Vec<AdvertisedAddress>,
+        /// The addresses for phones on other networks.
+        #[arg(long, value_name = "ADDRESSES", value_delimiter = ',')]
+        public: Vec<AdvertisedAddress>,
+    },
+    /// Print the `stream` block of an nginx load balancer for the configuration file's servers.
+    Nginx {
+        /// The values of the `listen` directives.
+        #[arg(long, value_name = "ADDRESSES", value_delimiter = ',', default_value = "443,[::]:443")]
+        listen: Vec<String>,
+    },
     /// Commit the edits of the configuration file.
     Apply,
     /// Replace the configuration file with the cluster's.
@@ -61,6 +81,10 @@ enum Role {
 }
 
 pub fn run(Arguments { api, wait, action }: Arguments) -> anyhow::Result<()> {
+    if let Action::Nginx { listen } = &action {
+        print!("{}", format_nginx_config(&ClusterConfig::load(&api.config)?, listen));
+        return Ok(());
+    }
     let adds_cell = matches!(action, Action::AddCell);
     let _lock = adds_cell.then(|| lock_directory(&api.config)).transpose()?;
     block_on(async {
@@ -98,6 +122,8 @@ pub fn run(Arguments { api, wait, action }: Arguments) -> anyhow::Result<()> {
                 change.is_exclusive = !pending_path.exists();
                 config.venue.cell_count = record_cell_addition(&pending_path, config.venue.cell_count)?;
             }
+            Action::Advertise { venue, public } => config.advertised = AdvertisedAddresses { venue, public },
+            Action::Nginx { .. } => unreachable!("it needs no cluster"),
             Action::Move { role, index, host, first_port } => move_server(&mut config, role, index, &host, first_port)?,
         }
         let (cell_count, new_count) = (change.committed.venue.cell_count, config.venue.cell_count);

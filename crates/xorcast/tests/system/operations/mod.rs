@@ -10,6 +10,8 @@ mod histories;
 mod lost_changes;
 #[cfg(target_os = "linux")]
 mod moves;
+#[cfg(target_os = "linux")]
+mod one_address;
 mod peering;
 mod renewal;
 mod repeated_commands;

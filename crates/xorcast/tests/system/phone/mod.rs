@@ -6,7 +6,7 @@ mod current_version;
 #[cfg(target_os = "linux")]
 mod damaged_copies;
 mod fill_changes;
-mod network_change;
+pub mod network_change;
 mod posters;
 mod revocation;
 mod stale_replica;

@@ -1,7 +1,7 @@
 //! A phone process whose interface is replaced during a download. Requires iproute2.
 
 #[path = "../../../../xorcast-radio/tests/radio/isolation.rs"]
-mod isolation;
+pub mod isolation;
 
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
