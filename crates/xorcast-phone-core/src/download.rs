@@ -91,7 +91,7 @@ impl Download {
             map: version.build_piece_map(),
             segments: codewords.map(create_segment).collect::<io::Result<_>>()?,
             clip,
-            clock: PlaybackClock::new(now, version),
+            clock: PlaybackClock::new(now, version, Duration::ZERO),
             seek: None,
             waiting_reads: Vec::new(),
             offered_piece_count: version.source_piece_count,
@@ -148,10 +148,9 @@ impl Download {
         self.segments.iter().take(decoded_count + 1).map(SegmentDownload::count_readable_bytes).sum()
     }
 
-    /// Returns the bytes of the segments that have an undecoded stripe.
-    pub fn count_undecoded_bytes(&self) -> u64 {
-        let segments = self.segments.iter().filter(|segment| !segment.is_decoded());
-        segments.map(|segment| segment.codeword.manifest.size_bytes).sum()
+    /// Returns the sources of the verified bytes.
+    pub fn get_source_bytes(&self) -> SourceBytes {
+        self.source_bytes.scale_to_total(self.segments.iter().map(SegmentDownload::count_readable_bytes).sum())
     }
 
     pub fn count_unchecked_bytes(&self) -> u64 {

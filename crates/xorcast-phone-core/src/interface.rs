@@ -106,6 +106,8 @@ pub enum RequestEvent {
     ReadableRanges {
         stream_ranges: Vec<Range<u64>>,
     },
+    /// The booking of an accepted play has changed. It is [`BookingState::Booked`] at the acceptance.
+    Booking(BookingState),
     Refused {
         reason: RefusalReason,
         retry_after: Duration,
@@ -113,6 +115,19 @@ pub enum RequestEvent {
     Completed(CompletedClip),
     /// Can also replace `Accepted`. No failure of a peer, a replica, an origin or the network causes it.
     Failed(DownloadError),
+}
+
+/// Whether the missing bytes of an accepted play have deadlines. Its readable bytes stay readable in every state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum BookingState {
+    #[default]
+    Booked,
+    /// The player is paused, or has every byte from its position on.
+    Released,
+    /// The player has resumed or jumped, and the admission of the same version has no decision yet.
+    Pending,
+    /// That admission has been refused. The next resumption or jump repeats it, as does a read after `retry_after`.
+    Refused { reason: RefusalReason, retry_after: Duration },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

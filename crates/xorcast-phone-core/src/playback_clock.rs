@@ -12,17 +12,20 @@ const URGENCY_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_SMALL_FILE_PIECES: u32 = TYPICAL_SOURCE_PIECES.div_ceil(50) as u32;
 
 pub(crate) struct PlaybackClock {
-    /// The time that corresponds to playback time 0.
+    /// The time that corresponds to the position at which the player has started.
     started_at: Timestamp,
-    /// Empty if only the request's deadline applies.
+    /// Counted from that position. Empty if only the request's deadline applies.
     start_times: PerSegment<Duration>,
 }
 
 impl PlaybackClock {
-    pub fn new(now: Timestamp, version: &Manifest) -> Self {
+    pub fn new(now: Timestamp, version: &Manifest, position: Duration) -> Self {
         let has_due_times = version.playback.is_some() || version.source_piece_count <= MAX_SMALL_FILE_PIECES;
         let segments = version.list_segments().into_iter().filter(|_| has_due_times);
-        Self { started_at: now, start_times: segments.map(|segment| segment.start_time).collect() }
+        Self {
+            started_at: now,
+            start_times: segments.map(|segment| segment.start_time.saturating_sub(position)).collect(),
+        }
     }
 
     pub fn record_decoded_segment(&mut self, now: Timestamp, segment: usize) {

@@ -93,6 +93,10 @@ impl Playheads {
         self.include_keyframe();
     }
 
+    pub fn clear_positions(&mut self) {
+        (self.reported, self.readers) = Default::default();
+    }
+
     /// Records that a player waits for `range`, whose first byte is not in `readable`.
     /// Unless `can_be_jump`, the read counts only if it continues a playhead.
     pub fn record_read(&mut self, now: Timestamp, range: Range<u64>, readable: &RangeSet<u64>, can_be_jump: bool) {

@@ -272,6 +272,11 @@ impl PlaybackRecord {
 }
 
 impl RequestRecord {
+    /// Records the client's comparison of an incomplete play's bytes with the publisher's.
+    pub fn record_wrong_prefix(&mut self, is_wrong: bool) {
+        self.hash = is_wrong.then(|| "wrong bytes in the readable prefix".to_owned());
+    }
+
     pub fn get_source_bytes(&self) -> SourceBytes {
         let [cache, origin, xor, plain] =
             [self.cache_bytes, self.origin_bytes, self.xor_bytes, self.plain_bytes].map(Option::unwrap_or_default);

@@ -1,6 +1,6 @@
 //! Starts and ends downloads, and moves each one forward after every input.
 
-use xorcast_proto::timing::{FINAL_FETCH_MARGIN, estimate_decode_time};
+use xorcast_proto::timing::estimate_decode_time;
 use xorcast_proto::{Accepted, ContentId, SourceBytes, Timestamp};
 use xorcast_radio_core::RadioCommand;
 
@@ -9,6 +9,7 @@ use super::{AcceptedRequest, Phone};
 use crate::download::Download;
 use crate::fetcher::Purpose;
 use crate::job::{DownloadId, JobDescription, Task};
+use crate::segment_deadlines::SegmentDeadline;
 use crate::{CompletedClip, DownloadError, Job, Output, RequestEvent};
 
 impl Phone {
@@ -50,7 +51,8 @@ impl Phone {
     }
 
     pub(super) fn update_subscriptions(&self, outputs: &mut Vec<Output>) {
-        let contents = self.downloads.iter().map(|download| download.content).collect();
+        let contents = self.downloads.iter().map(|download| download.content);
+        let contents = contents.filter(|&content| self.find_earliest_request(content).is_some()).collect();
         outputs.push(Output::Radio(RadioCommand::Subscribe(contents)));
     }
 
@@ -58,7 +60,13 @@ impl Phone {
     pub(super) fn remove_unrequested_downloads(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {
         for index in (0..self.downloads.len()).rev() {
             let content = self.downloads[index].content;
+            if self.find_earliest_request(content).is_some() {
+                continue;
+            }
+            // A play without a booking keeps its download, but receives nothing.
             if self.accepted_requests.iter().any(|request| request.content == content) {
+                self.cancel_fetches(now, |fetch| fetch.content == content && fetch.get_grant().is_none(), outputs);
+                self.update_subscriptions(outputs);
                 continue;
             }
             let download = self.downloads.remove(index);
@@ -68,8 +76,10 @@ impl Phone {
                 self.retained.retain_stores(download, now + self.config.deadline);
             }
         }
-        if self.count_open_requests() == 0 {
+        if self.undecided_requests.is_empty() && !self.accepted_requests.iter().any(AcceptedRequest::is_booked) {
             self.link.stop_expecting_reply();
+        }
+        if self.count_open_requests() == 0 {
             (self.downloads, self.accepted_requests, self.side_information) = Default::default();
         }
     }
@@ -94,6 +104,7 @@ impl Phone {
             self.complete_download(now, index, outputs);
             return Ok(());
         }
+        self.advance_plays(now, index, outputs);
         self.schedule_final_fetch(index);
         self.advance_repairs(now, index, outputs)?;
         if let Some(task) = self.downloads[index].take_next_task(now)? {
@@ -108,11 +119,10 @@ impl Phone {
     /// Leaves time to decode the segments that remain, at this phone's rate.
     fn schedule_final_fetch(&mut self, index: usize) {
         let download = &self.downloads[index];
-        let byte_count = self.config.to_nominal_bytes(download.count_undecoded_bytes());
-        let lead_time = FINAL_FETCH_MARGIN + estimate_decode_time(byte_count, self.decode_rate.get_mb_s());
-        let requests = self.accepted_requests.iter_mut().filter(|request| request.content == download.content);
-        for request in requests.filter(|request| !request.is_final_fetch_due) {
-            request.final_fetch_at = request.deadline - lead_time;
+        let estimate_time =
+            |byte_count| estimate_decode_time(self.config.to_nominal_bytes(byte_count), self.decode_rate.get_mb_s());
+        for request in self.accepted_requests.iter_mut().filter(|request| request.content == download.content) {
+            request.deadlines.schedule_final_fetches(request.deadline, download, estimate_time);
         }
     }
 
@@ -120,10 +130,21 @@ impl Phone {
         Output::RunJob(Job(Box::new(JobDescription { content, download, storage: self.storage.clone(), task })))
     }
 
-    /// Returns the request for `content` that has the earliest deadline.
-    pub(super) fn get_earliest_request(&self, content: ContentId) -> &AcceptedRequest {
+    /// Returns the booked request for `content` that has the earliest deadline.
+    pub(super) fn find_earliest_request(&self, content: ContentId) -> Option<&AcceptedRequest> {
         let requests = self.accepted_requests.iter().filter(|request| request.content == content);
-        requests.min_by_key(|request| request.deadline).expect("a download has an accepted request")
+        requests.filter(|request| request.is_booked()).min_by_key(|request| request.deadline)
+    }
+
+    /// Returns the earliest deadline of `segment` of `content`, and the request that has it.
+    pub(super) fn find_segment_deadline(
+        &self,
+        content: ContentId,
+        segment: usize,
+    ) -> Option<(&AcceptedRequest, SegmentDeadline)> {
+        let requests = self.accepted_requests.iter().filter(|request| request.content == content);
+        let deadlines = requests.filter_map(|request| Some((request, request.deadlines.get_deadline(segment)?)));
+        deadlines.min_by_key(|(request, deadline)| request.deadline + deadline.delay)
     }
 
     fn complete_download(&mut self, now: Timestamp, index: usize, outputs: &mut Vec<Output>) {

@@ -8,6 +8,7 @@ mod job_results;
 mod link_measurement;
 mod own_fetches;
 mod pieces;
+mod plays;
 mod prefetch;
 mod progress;
 mod receive;
@@ -21,12 +22,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use xorcast_coding::{VerifyingKey, hash_bytes};
-use xorcast_proto::{CellId, Timestamp, VenueParameters};
+use xorcast_proto::{CellId, RequestSerial, Timestamp, VenueParameters};
 use xorcast_radio_core::RadioEvent;
 
 use self::control::PlannerLink;
 use self::delayed_orders::DelayedOrder;
 use self::pieces::RetainedPieces;
+pub use self::plays::LONG_PAUSE;
 use self::receive::SideInformation;
 use self::reports::RequestReporter;
 use self::requests::{AcceptedRequest, UndecidedRequest};
@@ -58,6 +60,7 @@ pub struct Phone {
     decode_rate: DecodeRate,
     link_meter: LinkMeter,
     last_id: u64,
+    last_serial: RequestSerial,
 }
 
 impl Phone {
@@ -80,6 +83,7 @@ impl Phone {
             retained: RetainedPieces::default(),
             side_information: SideInformation::default(),
             last_id: 0,
+            last_serial: RequestSerial::default(),
         }
     }
 
@@ -102,7 +106,7 @@ impl Phone {
 
     pub fn next_timeout(&self) -> Option<Timestamp> {
         let decisions = self.undecided_requests.iter().map(UndecidedRequest::get_timeout);
-        let reports = self.accepted_requests.iter().map(AcceptedRequest::get_timeout);
+        let reports = self.accepted_requests.iter().filter_map(AcceptedRequest::get_timeout);
         let others = [
             self.link.get_timeout(),
             self.delayed_orders.iter().map(|delayed| delayed.due_at).min(),
@@ -126,6 +130,12 @@ impl Phone {
         self.advance_downloads(now, outputs);
         self.send_prefetch_requests(now, outputs);
         self.send_request_reports(now, outputs);
+    }
+
+    /// Returns the serial for a new request. The clock keeps serials increasing across restarts, even with a wiped disk.
+    pub fn allocate_serial(&mut self, now: Timestamp) -> RequestSerial {
+        self.last_serial = RequestSerial(now.0.max(self.last_serial.0 + 1));
+        self.last_serial
     }
 
     fn allocate_id(&mut self) -> u64 {

@@ -25,24 +25,35 @@ impl Phone {
         if download.is_fetch_delayed {
             return;
         }
-        let request = self.get_earliest_request(download.content);
-        let mut window = if request.is_final_fetch_due { u32::MAX } else { self.choose_fetch_window(now, download) };
-        let mut queries = Vec::new();
+        let Some(earliest_request) = self.find_earliest_request(download.content) else { return };
+        let (mut window, mut fetches) = (self.choose_fetch_window(now, download), Vec::new());
         for (segment_index, segment) in download.segments.iter().enumerate() {
+            let booking = self.find_segment_deadline(download.content, segment_index);
+            let (request, delay) =
+                booking.map_or((earliest_request, Duration::ZERO), |(request, deadline)| (request, deadline.delay));
+            let mut add_fetch = |query| {
+                let acceptance = *request.acceptance.clone();
+                let authorization = match delay {
+                    Duration::ZERO => FetchAuthorization::Acceptance(acceptance),
+                    delay => FetchAuthorization::Delayed { acceptance, delay },
+                };
+                fetches.push(Fetch::new(Purpose::Own, authorization, query));
+            };
             let is_for_check = |fetch: &Fetch| find_checked_segment(&download.map, &fetch.query) == Some(segment_index);
             if segment.check.is_some() && !self.fetcher.list_fetches(download.content).any(is_for_check) {
-                queries.extend(download.build_hash_query(segment_index));
+                download.build_hash_query(segment_index).map(&mut add_fetch);
             }
-            if window > 0 || segment.is_replacing_symbols {
+            let Some((_, deadline)) = booking else { continue };
+            let is_whole_deficit_due = deadline.is_final_fetch_due || segment.is_replacing_symbols;
+            // Without a planner, a play takes no segment before its playback time.
+            let is_needed = delay.is_zero() || request.deadline + delay <= now + self.config.deadline;
+            if is_whole_deficit_due || (window > 0 && is_needed) {
                 let deficit = segment.get_origin_deficit();
-                let target_count = if segment.is_replacing_symbols { deficit } else { deficit.min(window) };
+                let target_count = if is_whole_deficit_due { deficit } else { deficit.min(window) };
                 window = window.saturating_sub(target_count);
-                queries.extend(self.plan_symbol_query(download, segment_index, target_count));
+                self.plan_symbol_query(download, segment_index, target_count).map(add_fetch);
             }
         }
-        let acceptance = &request.acceptance;
-        let build_fetch = |query| Fetch::new(Purpose::Own, FetchAuthorization::Acceptance(*acceptance.clone()), query);
-        let fetches: Vec<_> = queries.into_iter().map(build_fetch).collect();
         fetches.into_iter().for_each(|fetch| self.fetcher.start_fetch(now, fetch, outputs));
     }
 

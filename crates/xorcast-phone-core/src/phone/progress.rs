@@ -107,11 +107,14 @@ impl Phone {
 
     pub(super) fn handle_request_timers(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {
         for index in 0..self.accepted_requests.len() {
+            if !self.accepted_requests[index].is_booked() {
+                continue;
+            }
             if self.detect_suspension(now, index) {
                 self.send_resume(now, index, outputs);
             }
             let request = &mut self.accepted_requests[index];
-            request.is_final_fetch_due = now >= request.get_final_fetch_start();
+            request.deadlines.mark_due_final_fetches(now, request.progress.suspension_reported_until);
             if request.progress.next_report_at > now {
                 continue;
             }
@@ -168,6 +171,9 @@ impl Phone {
     }
 
     pub(super) fn send_progress(&mut self, now: Timestamp, index: usize, outputs: &mut Vec<Output>) {
+        if !self.accepted_requests[index].is_booked() {
+            return;
+        }
         if self.detect_suspension(now, index) {
             return self.send_resume(now, index, outputs);
         }
@@ -180,6 +186,9 @@ impl Phone {
     }
 
     pub(super) fn send_resume(&mut self, now: Timestamp, index: usize, outputs: &mut Vec<Output>) {
+        if !self.accepted_requests[index].is_booked() {
+            return;
+        }
         self.detect_suspension(now, index);
         let request = &mut self.accepted_requests[index];
         (request.progress.frames, request.progress.round_trip_probe) = (FrameCounter::default(), RoundTripProbe::Ended);
@@ -187,7 +196,8 @@ impl Phone {
         request.progress.is_piece_set_requested = true;
         let (acceptance, was_suspended) =
             (request.acceptance.clone(), now < request.progress.suspension_reported_until);
-        let (time_left, progress) = (request.deadline - now, self.build_progress(now, index));
+        let time_left = request.deadline + request.acceptance.payload.get_span() - now;
+        let progress = self.build_progress(now, index);
         self.link.send_to_planner(PhoneMessage::Resume { acceptance, progress, was_suspended, time_left }, outputs);
         // The download ignores these senders, and a new planner has not heard the earlier reports.
         let AcceptedRequest { serial, content, .. } = self.accepted_requests[index];
@@ -199,7 +209,9 @@ impl Phone {
 
     fn select_report_interval(&self, now: Timestamp, request: &AcceptedRequest) -> Duration {
         let (download, horizon) = (self.get_download(request.content), now + SLOW_REPORT_MARGIN);
-        let is_ending = request.get_final_fetch_start() <= horizon + MAX_PROGRESS_INTERVAL;
+        let is_ending = request.deadlines.find_next_deadline(download).is_some_and(|next| {
+            next.final_fetch_at.max(request.progress.suspension_reported_until) <= horizon + MAX_PROGRESS_INTERVAL
+        });
         match self.link.progress_pace {
             ProgressPace::Minimal if is_ending => PROGRESS_INTERVAL,
             ProgressPace::Minimal => MAX_PROGRESS_INTERVAL,

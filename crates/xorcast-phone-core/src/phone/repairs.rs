@@ -71,7 +71,8 @@ impl Phone {
             return;
         };
         let (content, previous_deficit) = (download.content, download.sum_deficits());
-        let time_to_final_fetch = self.get_earliest_request(content).final_fetch_at - now;
+        let deadline = self.find_segment_deadline(content, segment_index);
+        let time_to_final_fetch = deadline.map_or(Duration::MAX, |(_, deadline)| deadline.final_fetch_at - now);
         let download = &mut self.downloads[index];
         let segment = &mut download.segments[segment_index];
         let senders = check.apply_hashes(&mut segment.store);
@@ -96,13 +97,13 @@ impl Phone {
         outputs: &mut Vec<Output>,
     ) {
         let content = self.downloads[index].content;
-        let serial = self.get_earliest_request(content).serial;
+        let serial = self.find_earliest_request(content).map(|request| request.serial);
         let download = &mut self.downloads[index];
         if !senders.is_empty() {
             download.permit_audits(true);
         }
         senders.retain(|&sender| download.auditor.exclude_sender(sender));
-        if !senders.is_empty() {
+        if let Some(serial) = serial.filter(|_| !senders.is_empty()) {
             self.link.send_to_planner(PhoneMessage::ReportSenders { serial, senders }, outputs);
         }
         if download.sum_deficits() != previous_deficit {

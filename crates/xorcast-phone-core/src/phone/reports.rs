@@ -1,15 +1,16 @@
 //! Reports the stages of each request to the coordinator, for its statistics and its estimate of the demand.
 //!
 //! Reports are repeated until a majority has recorded them, and the coordinator discards duplicates. They are lost if
-//! the process ends first.
+//! the process ends first. A play is reported until its first booking ends. If its fan has had video by then, it counts
+//! as completed, after a wait of its startup time.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use xorcast_proto::{
-    CellId, Completion, MAX_CLIP_ID_BYTES, MAX_REQUEST_REPORTS, Manifest, PhoneMessage, Rendition, RequestReport,
-    RequestSerial, RequestStage, Signed, Timestamp,
+    CellId, Completion, MAX_CLIP_ID_BYTES, MAX_PLAYBACK_TIME, MAX_REQUEST_REPORTS, Manifest, PhoneMessage, Rendition,
+    RequestReport, RequestSerial, RequestStage, Signed, SourceBytes, Timestamp,
 };
 
 use crate::RequestEvent;
@@ -31,6 +32,7 @@ struct OpenRequest {
     clip_id: String,
     cell: CellId,
     requested_at: Timestamp,
+    is_play: bool,
     acceptance: Option<(Rendition, Arc<Signed<Manifest>>)>,
     /// `None` once the request is late.
     deadline: Option<Timestamp>,
@@ -42,7 +44,18 @@ struct OpenRequest {
 
 impl OpenRequest {
     fn get_timeout(&self) -> Option<Timestamp> {
-        self.deadline.filter(|_| self.acceptance.is_some()).map(|deadline| deadline + Duration::from_micros(1))
+        let delay = if self.is_play { self.buffered_time.min(MAX_PLAYBACK_TIME) } else { Duration::ZERO };
+        self.deadline.filter(|_| self.acceptance.is_some()).map(|deadline| deadline + delay + Duration::from_micros(1))
+    }
+
+    fn describe_completion(&self, now: Timestamp, source_bytes: SourceBytes) -> RequestStage {
+        let startup = self.measure_wait(now);
+        RequestStage::Completed(Completion {
+            rendition: self.acceptance.as_ref().map(|(rendition, _)| *rendition).unwrap_or_default(),
+            wait: if self.is_play { startup } else { now - self.requested_at },
+            startup: self.deadline.and(Some(startup)),
+            source_bytes,
+        })
     }
 
     fn create_report(&self, stage: RequestStage) -> (Timestamp, RequestReport) {
@@ -91,6 +104,7 @@ impl RequestReporter {
         clip_id: &str,
         cell: CellId,
         limit: Duration,
+        is_play: bool,
     ) {
         self.recorded_sequence.get_or_insert(serial.0.saturating_sub(1));
         self.requests.push(OpenRequest {
@@ -98,6 +112,7 @@ impl RequestReporter {
             clip_id: if clip_id.len() <= MAX_CLIP_ID_BYTES { clip_id.to_owned() } else { String::new() },
             cell,
             requested_at: now,
+            is_play,
             acceptance: None,
             deadline: Some(now + limit),
             buffered_time: Duration::ZERO,
@@ -115,7 +130,7 @@ impl RequestReporter {
                 self.enqueue_report(now, report);
             }
             RequestEvent::Readable { stream_bytes } => request.extend_buffer(now, *stream_bytes),
-            RequestEvent::ReadableRanges { .. } => {}
+            RequestEvent::ReadableRanges { .. } | RequestEvent::Booking(_) => {}
             RequestEvent::Refused { reason, .. } => self.close_request(now, serial, RequestStage::Refused(*reason)),
             // No deadline has been promised to the app yet.
             RequestEvent::Failed(_) if request.acceptance.is_none() => {
@@ -124,21 +139,20 @@ impl RequestReporter {
             RequestEvent::Failed(_) => self.close_request(now, serial, RequestStage::Late),
             RequestEvent::Completed(completed) => {
                 request.extend_buffer(now, u64::MAX);
-                let completion = Completion {
-                    rendition: request.acceptance.as_ref().map(|(rendition, _)| *rendition).unwrap_or_default(),
-                    wait: now - request.requested_at,
-                    startup: request.deadline.map(|_| request.startup),
-                    source_bytes: completed.source_bytes,
-                };
-                self.close_request(now, serial, RequestStage::Completed(completion));
+                let stage = request.describe_completion(now, completed.source_bytes);
+                self.close_request(now, serial, stage);
             }
         }
     }
 
-    pub fn record_cancellation(&mut self, now: Timestamp, serial: RequestSerial) {
+    pub fn record_cancellation(&mut self, now: Timestamp, serial: RequestSerial, source_bytes: SourceBytes) {
         self.report_late_requests(now);
         if let Some(request) = self.requests.iter().find(|request| request.serial == serial) {
-            self.close_request(now, serial, RequestStage::Abandoned(request.measure_wait(now)));
+            let stage = match request.is_play && request.buffered_time >= INITIAL_BUFFER {
+                true => request.describe_completion(now, source_bytes),
+                false => RequestStage::Abandoned(request.measure_wait(now)),
+            };
+            self.close_request(now, serial, stage);
         }
     }
 

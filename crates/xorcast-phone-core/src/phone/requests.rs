@@ -11,12 +11,16 @@ use xorcast_coding::{VerifyingKey, hash_encoding, verify_manifest};
 use xorcast_proto::timing::DECISION_TIMEOUT;
 use xorcast_proto::{
     Acceptance, Accepted, ContentId, Epoch, IntactPieces, MAX_CLIP_ID_BYTES, MAX_OPEN_REQUESTS_PER_PHONE, MediaType,
-    PhoneMessage, RefusalReason, ReplicaIndex, RequestSerial, Signed, Timestamp, fits_phone_size_limit,
+    PhoneMessage, PlayRequest, RefusalReason, ReplicaIndex, RequestSerial, Signed, SourceBytes, Timestamp,
+    fits_phone_size_limit,
 };
 
 use super::Phone;
+use super::plays::PlayState;
 use super::progress::ProgressState;
 use crate::download::{CacheCheck, Download};
+use crate::playback_clock::PlaybackClock;
+use crate::segment_deadlines::SegmentDeadlines;
 use crate::symbol_store::SymbolStore;
 use crate::{AcceptedClip, ClipVersion, DownloadError, Output, RequestEvent};
 
@@ -27,6 +31,7 @@ pub(super) struct UndecidedRequest {
     serial: RequestSerial,
     clip_id: String,
     allows_low_rendition: bool,
+    play: Option<Box<PlayRequest>>,
     requested_at: Timestamp,
     /// The epoch of the first planner to which the request was sent.
     first_epoch: Option<Epoch>,
@@ -42,14 +47,18 @@ impl UndecidedRequest {
 }
 
 pub(super) struct AcceptedRequest {
+    /// The serial of the app's call.
+    pub id: RequestSerial,
+    /// The serial of the latest admission. Only a play has several.
     pub serial: RequestSerial,
     pub content: ContentId,
     pub acceptance: Box<Signed<Acceptance>>,
     media_type: MediaType,
-    /// On the phone's clock.
+    /// On the phone's clock; in a play, the first one.
     pub deadline: Timestamp,
-    pub final_fetch_at: Timestamp,
-    pub is_final_fetch_due: bool,
+    pub deadlines: SegmentDeadlines,
+    /// Present from the time that the app is told of a play's acceptance.
+    pub play: Option<Box<PlayState>>,
     pub progress: ProgressState,
     /// Present until the app has been told of the acceptance.
     unconfirmed: Option<Box<UnconfirmedAcceptance>>,
@@ -65,14 +74,17 @@ struct UnconfirmedAcceptance {
 }
 
 impl AcceptedRequest {
-    pub fn get_timeout(&self) -> Timestamp {
-        let decision = self.unconfirmed.as_ref().map(|unconfirmed| unconfirmed.request.get_timeout());
-        let final_fetch = (!self.is_final_fetch_due).then(|| self.get_final_fetch_start());
-        decision.into_iter().chain(final_fetch).fold(self.progress.next_report_at, Timestamp::min)
+    /// Returns whether a planner holds capacity for the request. Only a play can be without.
+    pub fn is_booked(&self) -> bool {
+        !self.deadlines.is_empty()
     }
 
-    pub fn get_final_fetch_start(&self) -> Timestamp {
-        self.final_fetch_at.max(self.progress.suspension_reported_until)
+    pub fn get_timeout(&self) -> Option<Timestamp> {
+        let decision = self.unconfirmed.as_ref().map(|unconfirmed| unconfirmed.request.get_timeout());
+        let final_fetch = self.deadlines.get_timeout().map(|time| time.max(self.progress.suspension_reported_until));
+        let release = self.play.as_ref().and_then(|play| play.get_release_time());
+        let timeouts = [decision, final_fetch, release, Some(self.progress.next_report_at)];
+        timeouts.into_iter().flatten().min().filter(|_| self.is_booked())
     }
 
     pub fn describe_clip(&self, manifest: &xorcast_proto::Manifest) -> ClipVersion {
@@ -98,7 +110,20 @@ impl Phone {
         allows_low_rendition: bool,
         outputs: &mut Vec<Output>,
     ) {
-        self.reporter.open_request(now, serial, &clip_id, self.get_cell(), self.config.deadline);
+        self.open_request(now, serial, clip_id, allows_low_rendition, None, outputs);
+    }
+
+    pub(super) fn open_request(
+        &mut self,
+        now: Timestamp,
+        serial: RequestSerial,
+        clip_id: String,
+        allows_low_rendition: bool,
+        play: Option<Box<PlayRequest>>,
+        outputs: &mut Vec<Output>,
+    ) {
+        self.last_serial = self.last_serial.max(serial);
+        self.reporter.open_request(now, serial, &clip_id, self.get_cell(), self.config.deadline, play.is_some());
         if clip_id.len() > MAX_CLIP_ID_BYTES {
             return self.refuse_locally(now, serial, RefusalReason::UnknownClip, outputs);
         }
@@ -106,11 +131,24 @@ impl Phone {
             return self.refuse_locally(now, serial, RefusalReason::TooManyRequests, outputs);
         }
         self.prefetches.stop_attempts(&clip_id);
+        self.submit_request(now, serial, clip_id, allows_low_rendition, play, outputs);
+    }
+
+    pub(super) fn submit_request(
+        &mut self,
+        now: Timestamp,
+        serial: RequestSerial,
+        clip_id: String,
+        allows_low_rendition: bool,
+        play: Option<Box<PlayRequest>>,
+        outputs: &mut Vec<Output>,
+    ) {
         self.remove_expired_rate(now, outputs);
         let request = UndecidedRequest {
             serial,
             clip_id,
             allows_low_rendition,
+            play,
             requested_at: now,
             first_epoch: None,
             intact_pieces: None,
@@ -121,40 +159,64 @@ impl Phone {
     }
 
     /// Returns whether the request was open. It produces no further [`RequestEvent`].
-    pub fn cancel_request(&mut self, now: Timestamp, serial: RequestSerial, outputs: &mut Vec<Output>) -> bool {
-        let open_count = self.count_open_requests();
-        self.undecided_requests.retain(|request| request.serial != serial);
-        self.accepted_requests.retain(|request| request.serial != serial);
-        let was_open = self.count_open_requests() < open_count;
+    pub fn cancel_request(&mut self, now: Timestamp, id: RequestSerial, outputs: &mut Vec<Output>) -> bool {
+        let source_bytes = self.get_source_bytes(id).unwrap_or_default();
+        let accepted = self.find_app_request(id).map(|index| self.accepted_requests.remove(index));
+        let serial = accepted.as_ref().map_or(id, |request| request.serial);
+        let was_undecided = self.take_undecided_request(serial).is_some();
+        let was_open = was_undecided || accepted.is_some();
         if was_open {
-            self.reporter.record_cancellation(now, serial);
+            self.reporter.record_cancellation(now, id, source_bytes);
             self.remove_unrequested_downloads(now, outputs);
+        }
+        if was_undecided || accepted.is_some_and(|request| request.is_booked()) {
             self.link.send_close(now, serial, outputs);
         }
         was_open
     }
 
+    /// Returns the sources of an accepted request's verified bytes. While the download has another request, which will
+    /// report them, they count as `cache`.
+    pub fn get_source_bytes(&self, id: RequestSerial) -> Option<SourceBytes> {
+        let content = self.accepted_requests[self.find_app_request(id)?].content;
+        let source_bytes = self.downloads[self.find_download(content)?].get_source_bytes();
+        let is_shared = self.accepted_requests.iter().any(|other| other.content == content && other.id != id);
+        let SourceBytes { cache, origin, xor, plain } = source_bytes;
+        Some(if is_shared {
+            SourceBytes { cache: cache + origin + xor + plain, ..Default::default() }
+        } else {
+            source_bytes
+        })
+    }
+
     /// Returns the fraction, from 0 to 1, of an accepted request's symbols that the phone has.
-    pub fn get_received_fraction(&self, serial: RequestSerial) -> Option<f64> {
-        let request = &self.accepted_requests[self.find_accepted_request(serial)?];
+    pub fn get_received_fraction(&self, id: RequestSerial) -> Option<f64> {
+        let request = &self.accepted_requests[self.find_app_request(id)?];
         let download = &self.downloads[self.find_download(request.content)?];
         Some(1.0 - f64::from(download.sum_deficits()) / f64::from(download.manifest.payload.source_piece_count))
     }
 
     /// Returns whether other transfers must leave the phone's link to an accepted request. That holds while the request
     /// waits for a reachable origin before its deadline, unless its mean rate would complete it in half of its time.
+    /// A play is behind from the playback time of a segment that is not decoded.
     pub fn needs_downlink(&self, now: Timestamp) -> bool {
-        let is_behind = |request: &AcceptedRequest| {
+        let is_behind = |request: &AcceptedRequest, download: &Download| {
+            if request.acceptance.payload.play.is_some() {
+                let next = request.deadlines.find_next_deadline(download).map(|next| request.deadline + next.delay);
+                return next.is_some_and(|deadline| now < deadline && deadline <= now + self.config.deadline);
+            }
             let remaining_fraction = (request.deadline - now).div_duration_f64(self.config.deadline);
-            self.get_received_fraction(request.serial)
-                .is_some_and(|fraction| fraction < 2.0 * (1.0 - remaining_fraction))
+            now < request.deadline
+                && self
+                    .get_received_fraction(request.id)
+                    .is_some_and(|fraction| fraction < 2.0 * (1.0 - remaining_fraction))
         };
         let is_fetching = |download: &&Download| {
             !download.are_origins_unreachable && self.fetcher.list_fetches(download.content).next().is_some()
         };
         self.downloads.iter().filter(is_fetching).any(|download| {
             let mut requests = self.accepted_requests.iter().filter(|request| request.content == download.content);
-            requests.any(|request| now < request.deadline && is_behind(request))
+            requests.any(|request| is_behind(request, download))
         })
     }
 
@@ -162,8 +224,19 @@ impl Phone {
         self.undecided_requests.len() + self.accepted_requests.len()
     }
 
+    /// Finds a booking by the serial in a planner's message.
     pub(super) fn find_accepted_request(&self, serial: RequestSerial) -> Option<usize> {
-        self.accepted_requests.iter().position(|request| request.serial == serial)
+        self.accepted_requests.iter().position(|request| request.serial == serial && request.is_booked())
+    }
+
+    /// Finds an accepted request by the serial of the app's call.
+    pub(super) fn find_app_request(&self, id: RequestSerial) -> Option<usize> {
+        self.accepted_requests.iter().position(|request| request.id == id)
+    }
+
+    /// Finds the accepted play whose undecided admission has `serial`.
+    fn find_resumed_play(&self, serial: RequestSerial) -> Option<usize> {
+        self.accepted_requests.iter().position(|request| request.serial == serial && !request.is_booked())
     }
 
     fn take_undecided_request(&mut self, serial: RequestSerial) -> Option<UndecidedRequest> {
@@ -177,13 +250,26 @@ impl Phone {
         let (serial, clip_id, age) = (request.serial, request.clip_id.clone(), now - request.requested_at);
         let (allows_low_rendition, intact_pieces) = (request.allows_low_rendition, request.intact_pieces.clone());
         self.link.send_to_planner(
-            PhoneMessage::Request { serial, clip_id, allows_low_rendition, age, intact_pieces, play: None },
+            PhoneMessage::Request {
+                serial,
+                clip_id,
+                allows_low_rendition,
+                age,
+                intact_pieces,
+                play: request.play.clone(),
+            },
             outputs,
         );
         self.link.expect_reply(now);
     }
 
-    fn emit_event(&mut self, now: Timestamp, serial: RequestSerial, event: RequestEvent, outputs: &mut Vec<Output>) {
+    pub(super) fn emit_event(
+        &mut self,
+        now: Timestamp,
+        serial: RequestSerial,
+        event: RequestEvent,
+        outputs: &mut Vec<Output>,
+    ) {
         self.reporter.record_event(now, serial, &event);
         outputs.push(Output::Request { serial, event });
     }
@@ -196,7 +282,21 @@ impl Phone {
         outputs: &mut Vec<Output>,
     ) {
         let retry_after = LOCAL_RETRY_DELAY + self.draw_jitter(LOCAL_RETRY_DELAY);
-        self.emit_event(now, serial, RequestEvent::Refused { reason, retry_after }, outputs);
+        self.announce_refusal(now, serial, reason, retry_after, outputs);
+    }
+
+    fn announce_refusal(
+        &mut self,
+        now: Timestamp,
+        serial: RequestSerial,
+        reason: RefusalReason,
+        retry_after: Duration,
+        outputs: &mut Vec<Output>,
+    ) {
+        match self.find_resumed_play(serial) {
+            Some(index) => self.refuse_booking(now, index, reason, retry_after, outputs),
+            None => self.emit_event(now, serial, RequestEvent::Refused { reason, retry_after }, outputs),
+        }
     }
 
     pub(super) fn refuse_expired_requests(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {
@@ -241,7 +341,11 @@ impl Phone {
             }
             return;
         };
-        if let Some(reason) = self.find_refusal_reason(&accepted) {
+        let resumed_index = self.find_resumed_play(serial);
+        let is_other_version = resumed_index.is_some_and(|index| self.accepted_requests[index].content != content);
+        if let Some(reason) =
+            is_other_version.then_some(RefusalReason::UnknownClip).or(self.find_refusal_reason(&accepted))
+        {
             self.refuse_locally(now, serial, reason, outputs);
             return self.link.send_close(now, serial, outputs);
         }
@@ -250,22 +354,41 @@ impl Phone {
         let stalled_time = if was_suspended { now - undecided.requested_at } else { Duration::ZERO };
         let is_resume_needed = was_suspended || !is_from_planner || undecided.first_epoch != self.get_epoch();
         let origin_key = undecided.origin_key.clone();
-        let unconfirmed = UnconfirmedAcceptance { request: undecided, admitted_deficit: accepted.admitted_deficit };
-        let request = AcceptedRequest {
-            serial,
-            content,
-            acceptance: Box::new(accepted.acceptance.clone()),
-            media_type: accepted.media_type,
-            deadline,
-            final_fetch_at: deadline,
-            is_final_fetch_due: false,
-            progress: ProgressState::new(now, stalled_time),
-            unconfirmed: Some(Box::new(unconfirmed)),
-            readable_bytes: 0,
-            readable_ranges: Vec::new(),
-        };
-        let index = self.accepted_requests.len();
-        self.accepted_requests.push(request);
+        let deadlines = SegmentDeadlines::new(deadline, &accepted.acceptance.payload, &accepted.manifest.payload);
+        let (acceptance, progress) = (Box::new(accepted.acceptance.clone()), ProgressState::new(now, stalled_time));
+        let index = resumed_index.unwrap_or(self.accepted_requests.len());
+        if let Some(request) = self.accepted_requests.get_mut(index) {
+            (request.acceptance, request.progress) = (acceptance, progress);
+            (request.deadline, request.deadlines) = (deadline, deadlines);
+            let position = undecided.play.map_or(Duration::ZERO, |play| play.position);
+            for download in self.downloads.iter_mut().filter(|download| download.content == content) {
+                download.clock = PlaybackClock::new(now, &download.manifest.payload, position);
+                download.seek.iter_mut().for_each(|seek| seek.retry_at = now);
+            }
+            self.schedule_piece_set_report(content);
+            self.confirm_booking(index, outputs);
+        } else {
+            let unconfirmed = UnconfirmedAcceptance { request: undecided, admitted_deficit: accepted.admitted_deficit };
+            let was_unbooked = self.find_download(content).is_some() && self.find_earliest_request(content).is_none();
+            self.accepted_requests.push(AcceptedRequest {
+                id: serial,
+                serial,
+                content,
+                acceptance,
+                media_type: accepted.media_type,
+                deadline,
+                deadlines,
+                play: None,
+                progress,
+                unconfirmed: Some(Box::new(unconfirmed)),
+                readable_bytes: 0,
+                readable_ranges: Vec::new(),
+            });
+            if was_unbooked {
+                self.schedule_piece_set_report(content);
+                self.update_subscriptions(outputs);
+            }
+        }
         if self.find_download(content).is_none()
             && let Err(error) =
                 self.verify_accepted(&accepted, &origin_key).and_then(|()| self.start_download(now, &accepted, outputs))
@@ -327,7 +450,9 @@ impl Phone {
                     manifest: download.manifest.clone(),
                     buffer: download.clip.clone(),
                 };
-                self.emit_event(now, unconfirmed.request.serial, RequestEvent::Accepted(clip), outputs);
+                let UndecidedRequest { serial, clip_id, play, .. } = unconfirmed.request;
+                self.accepted_requests[index - 1].play = play.map(|_| Box::new(PlayState::new(clip_id)));
+                self.emit_event(now, serial, RequestEvent::Accepted(clip), outputs);
                 continue;
             }
             index -= 1;
@@ -346,7 +471,7 @@ impl Phone {
         for request in requests.filter(|request| request.content == content && request.unconfirmed.is_none()) {
             if request.readable_bytes < stream_bytes {
                 request.readable_bytes = stream_bytes;
-                events.push((request.serial, RequestEvent::Readable { stream_bytes }));
+                events.push((request.id, RequestEvent::Readable { stream_bytes }));
             }
             // A request that has the whole stream can refer to a buffer that the download has replaced.
             if let Some(seek) = &download.seek
@@ -355,7 +480,7 @@ impl Phone {
             {
                 request.readable_ranges = seek.readable.iter().cloned().collect();
                 let stream_ranges = request.readable_ranges.clone();
-                events.push((request.serial, RequestEvent::ReadableRanges { stream_ranges }));
+                events.push((request.id, RequestEvent::ReadableRanges { stream_ranges }));
             }
         }
         events.into_iter().for_each(|(serial, event)| self.emit_event(now, serial, event, outputs));
@@ -377,9 +502,9 @@ impl Phone {
             // A forward correction of the servers' clocks adds to `delay`, and gives the request no time.
             let latest_deadline = self.link.convert_planner_time(now, acceptance.payload.deadline);
             let delay = latest_deadline.map_or(delay, |latest| delay.min(latest - request.deadline));
-            (request.acceptance, request.is_final_fetch_due) = (acceptance, false);
+            request.acceptance = acceptance;
             request.deadline += delay;
-            request.final_fetch_at += delay;
+            request.deadlines.postpone_deadlines(delay);
             request.progress.stalled_time = request.progress.stalled_time.saturating_sub(delay);
             self.cancel_fetches(now, |fetch| fetch.content == content, outputs);
         } else if acceptance.payload == request.acceptance.payload {
@@ -402,11 +527,12 @@ impl Phone {
         acceptance: &Signed<Acceptance>,
         outputs: &mut Vec<Output>,
     ) {
-        let index = self.accepted_requests.iter().position(|request| *request.acceptance == *acceptance);
+        let index =
+            self.accepted_requests.iter().position(|request| request.is_booked() && *request.acceptance == *acceptance);
         let Some(index) = index.filter(|_| self.link.get_planner() == Some(replica)) else { return };
-        let serial = self.accepted_requests.remove(index).serial;
+        let AcceptedRequest { id, serial, .. } = self.accepted_requests.remove(index);
         self.remove_unrequested_downloads(now, outputs);
-        self.emit_event(now, serial, RequestEvent::Failed(DownloadError::AcceptanceLost), outputs);
+        self.emit_event(now, id, RequestEvent::Failed(DownloadError::AcceptanceLost), outputs);
         self.link.send_close(now, serial, outputs);
     }
 
@@ -432,7 +558,7 @@ impl Phone {
             return;
         }
         if let Some(undecided) = self.take_undecided_request(serial) {
-            self.emit_event(now, serial, RequestEvent::Refused { reason, retry_after }, outputs);
+            self.announce_refusal(now, serial, reason, retry_after, outputs);
             // A former planner can have committed its admission, and a second admission follows a committed one.
             if undecided.first_epoch != self.get_epoch() || undecided.intact_pieces.is_some() {
                 self.link.send_close(now, serial, outputs);
@@ -464,8 +590,12 @@ impl Phone {
         self.remove_unrequested_downloads(now, outputs);
         for request in requests {
             let event = build_event(&request);
-            self.emit_event(now, request.serial, event, outputs);
-            self.link.send_close(now, request.serial, outputs);
+            self.emit_event(now, request.id, event, outputs);
+            if request.is_booked() {
+                self.link.send_close(now, request.serial, outputs);
+            } else {
+                self.cancel_request(now, request.serial, outputs);
+            }
         }
     }
 }

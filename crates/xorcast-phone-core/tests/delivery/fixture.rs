@@ -32,7 +32,7 @@ pub const DECODE_MB_S: u32 = 300;
 pub const SEGMENT_DURATION: Duration = Duration::from_secs(4);
 const START_TIME: Timestamp = Timestamp(1 << 40);
 const ORIGIN_MBIT_S: f64 = 200.0;
-static KEY: LazyLock<SigningKey> = LazyLock::new(|| SigningKey::from_secret_bytes([1; 32]));
+pub static KEY: LazyLock<SigningKey> = LazyLock::new(|| SigningKey::from_secret_bytes([1; 32]));
 
 pub struct Clip {
     pub content: ContentId,

@@ -5,6 +5,7 @@ mod evictions;
 mod fetches;
 mod fixture;
 mod lost_clips;
+mod plays;
 mod prefetch;
 mod receive;
 mod repair;

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use tokio::sync::watch;
-use xorcast_phone_core::{AcceptedClip, ClipVersion, DownloadError};
+use xorcast_phone_core::{AcceptedClip, BookingState, ClipVersion, DownloadError};
 use xorcast_proto::RequestSerial;
 
 use super::clip::Clip;
@@ -35,6 +35,8 @@ pub(crate) struct RequestState {
     pub readable_ranges: Vec<Range<u64>>,
     /// Further verified parts of the file, after a seek.
     pub seek_ranges: Vec<Range<u64>>,
+    /// Changes only for a play.
+    pub booking: BookingState,
     pub result: Option<Result<Clip, RequestError>>,
 }
 

@@ -44,6 +44,7 @@ impl RequestPublisher {
                 state.seek_ranges =
                     stream_ranges.into_iter().flat_map(|range| manifest.list_file_ranges(range)).collect();
             }),
+            RequestEvent::Booking(booking) => self.state.send_modify(|state| state.booking = booking),
             RequestEvent::Completed(clip) => {
                 let rendition = self.state.borrow().acceptance.as_ref().map(|accepted| accepted.rendition);
                 let duration = self.state.borrow().get_duration();

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use xorcast_coding::{format_hash, hash_bytes};
-use xorcast_phone_core::{Buffer, CompletedClip, RequestEvent};
-use xorcast_proto::{PhoneId, RequestSerial, Timestamp};
+use xorcast_phone_core::{Buffer, ClipVersion, CompletedClip, RequestEvent};
+use xorcast_proto::{PhoneId, RequestSerial, SourceBytes, Timestamp};
 use xorcast_workload::{Outcome, RequestRecord, SeekLog};
 
 use crate::context::{Context, to_seconds};
@@ -29,6 +29,8 @@ pub(crate) struct ClientRequest {
     pub seeks: SeekLog,
     /// Index into the workload's clips.
     clip: usize,
+    is_play: bool,
+    version: Option<ClipVersion>,
     /// Present from the acceptance to the end of the request.
     buffer: Option<Arc<dyn Buffer>>,
     /// The real bytes, as they were when they became readable.
@@ -72,6 +74,19 @@ impl ClientRequest {
         Some(Duration::from_secs_f64(self.seeks.get_share()? * context.workload.clips[self.clip].duration_s))
     }
 
+    fn record_partial_delivery(&mut self, context: &Context, source_bytes: SourceBytes) {
+        let Some(ClipVersion { version, size_bytes, .. }) = self.version.filter(|_| !self.content.is_empty()) else {
+            return;
+        };
+        let (workload, rendition) = (context.workload, self.record.rendition);
+        let content = workload.generate_content(self.clip, version, rendition, size_bytes as usize);
+        self.record.record_wrong_prefix(!content.starts_with(&self.content));
+        let byte_count = source_bytes.cache + source_bytes.origin + source_bytes.xor + source_bytes.plain;
+        let byte_count = to_nominal_bytes(context, byte_count).min(workload.get_rendition_size(self.clip, rendition));
+        self.record.set_source_bytes(source_bytes.scale_to_total(byte_count));
+        self.record.version = Some(version);
+    }
+
     fn record_completion(&mut self, context: &Context, now: Timestamp, completed: CompletedClip) {
         self.buffer = Some(completed.buffer);
         self.read_prefix(context, now, completed.clip.size_bytes);
@@ -90,10 +105,34 @@ fn to_nominal_bytes(context: &Context, byte_count: u64) -> u64 {
 }
 
 impl Client {
-    pub fn open_request(&mut self, serial: RequestSerial, phone_id: PhoneId, clip: usize, clip_id: &str) {
+    pub fn open_request(
+        &mut self,
+        serial: RequestSerial,
+        phone_id: PhoneId,
+        clip: usize,
+        clip_id: &str,
+        is_play: bool,
+    ) {
         let record = RequestRecord { phone_id, clip_id: clip_id.to_owned(), ..Default::default() };
-        self.completed_requests.retain(|&(other, _)| other != clip);
-        self.open_requests.push(ClientRequest { serial, record, clip, ..ClientRequest::default() });
+        self.completed_requests.retain(|&(other, _)| other != clip || is_play);
+        self.open_requests.push(ClientRequest { serial, record, clip, is_play, ..ClientRequest::default() });
+    }
+
+    pub fn list_open_requests(&self, clip: usize) -> Vec<RequestSerial> {
+        self.open_requests.iter().filter(|request| request.clip == clip).map(|request| request.serial).collect()
+    }
+
+    /// `source_bytes` has the sources of the request's verified bytes.
+    pub fn cancel_request(
+        &mut self,
+        now: Timestamp,
+        serial: RequestSerial,
+        source_bytes: SourceBytes,
+        runtime: &mut Runtime,
+    ) {
+        let plays = self.open_requests.iter_mut().filter(|request| request.serial == serial && request.is_play);
+        plays.for_each(|play| play.record_partial_delivery(runtime.context, source_bytes));
+        self.close_requests(now, Outcome::Cancelled, |other, _| other == serial, runtime);
     }
 
     /// Returns the serial and the new position of the latest request for `clip`, if that is open.
@@ -104,7 +143,8 @@ impl Client {
         share: f64,
         runtime: &mut Runtime,
     ) -> Option<(RequestSerial, Duration)> {
-        let Some(request) = self.open_requests.iter_mut().rfind(|request| request.clip == clip) else {
+        let Some(request) = self.open_requests.iter_mut().rfind(|request| request.clip == clip && !request.is_play)
+        else {
             let &(_, serial) = self.completed_requests.iter().rfind(|&&(other, _)| other == clip)?;
             runtime.records.completed_seeks.push((serial, to_seconds(now), share));
             return None;
@@ -132,8 +172,10 @@ impl Client {
                 runtime.accepted_request_count += usize::from(record.decided_at_s.is_none());
                 record.decided_at_s.get_or_insert(to_seconds(now));
                 (record.rendition, request.buffer) = (accepted.rendition, Some(accepted.buffer));
+                request.version = Some(accepted.clip);
                 return;
             }
+            RequestEvent::Booking(_) => return,
             RequestEvent::Readable { stream_bytes } => return request.read_prefix(runtime.context, now, stream_bytes),
             RequestEvent::ReadableRanges { stream_ranges } => {
                 request.readable_ranges = stream_ranges;
@@ -146,7 +188,7 @@ impl Client {
             }
             RequestEvent::Completed(completed) => {
                 request.record_completion(runtime.context, now, completed);
-                self.completed_requests.push((request.clip, serial));
+                self.completed_requests.extend((!request.is_play).then_some((request.clip, serial)));
                 Outcome::Completed
             }
             RequestEvent::Refused { .. } | RequestEvent::Failed(_) => {

@@ -10,6 +10,7 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use xorcast_control::Command;
+use xorcast_phone_core::Phone;
 use xorcast_proto::timing::HANDSHAKE_ROUND_TRIPS;
 use xorcast_proto::{Assignment, CellId, PhoneId, ReplicaIndex, RequestSerial, Timestamp};
 use xorcast_radio::{Bus, RadioEvent, Station};
@@ -170,24 +171,24 @@ impl PhoneNode {
     ) {
         let workload = runtime.context.workload;
         match workload.events[index].kind {
-            EventKind::Request { clip, .. } => {
+            kind @ (EventKind::Request { clip, .. } | EventKind::Play { clip, .. }) => {
                 if self.start_count == 0 {
                     self.start_process(now, bus, runtime);
                 }
                 let (serial, clip_id) = (RequestSerial(index as u64 + 1), &workload.clips[clip].id);
-                self.client.open_request(serial, self.id, clip, clip_id);
+                self.client.open_request(serial, self.id, clip, clip_id, kind.is_play());
                 if self.process.is_none() {
                     self.client.close_requests(now, Outcome::Refused, |_, _| true, runtime);
                 }
                 self.call_phone(now, runtime, |phone, outputs| {
-                    phone.request_clip(now, serial, clip_id.clone(), true, outputs)
+                    let open_request = if kind.is_play() { Phone::play_clip } else { Phone::request_clip };
+                    open_request(phone, now, serial, clip_id.clone(), true, outputs)
                 });
             }
             EventKind::Cancel { clip, .. } => {
-                let clip_id = &workload.clips[clip].id;
-                for serial in
-                    self.client.close_requests(now, Outcome::Cancelled, |_, record| record.clip_id == *clip_id, runtime)
-                {
+                for serial in self.client.list_open_requests(clip) {
+                    let source_bytes = self.process.as_ref().and_then(|process| process.phone.get_source_bytes(serial));
+                    self.client.cancel_request(now, serial, source_bytes.unwrap_or_default(), runtime);
                     self.call_phone(now, runtime, |phone, outputs| _ = phone.cancel_request(now, serial, outputs));
                 }
             }
