@@ -8,6 +8,8 @@ pub enum Obstacle {
     AbsentReplica(ReplicaIndex),
     #[error("waiting for origin {0}, whose log archive can have confirmed writes that the running replicas lack")]
     AbsentOrigin(usize),
+    #[error("waiting for origin {0}, because no replica has state and its log archive can have that of this cluster")]
+    AbsentOriginAtFirstStart(usize),
     #[error("the log archive of origin {0} is empty, so it cannot replace the answer of an absent replica")]
     EmptyArchive(usize),
     #[error("conflicting histories: the log archive of origin {0} has writes that the replicas lack")]
@@ -28,6 +30,10 @@ impl Obstacle {
             Self::AbsentOrigin(index) => format!(
                 "Start origin {index}. If its host or disk is lost, start it elsewhere under the same address with an \
                  empty data directory"
+            ),
+            Self::AbsentOriginAtFirstStart(index) => format!(
+                "Start origin {index}; a first start needs every origin in cluster.toml. If the cluster has run before, \
+                 start the replicas on their data directories, or run `xorcast restore`"
             ),
             Self::EmptyArchive(_) => "Start all replicas".to_owned(),
             Self::ArchiveConflict(index) => format!(

@@ -75,8 +75,7 @@ impl Poll {
             return Err(Step::Wait(Vec::new()));
         }
         let is_majority_replaced = self.is_majority_replaced(generation);
-        let absent_origins = archives.iter().enumerate().filter(|(_, archive)| archive.is_none());
-        let absent_origins = Vec::from_iter(absent_origins.map(|(index, _)| Obstacle::AbsentOrigin(index)));
+        let absent_origins = Vec::from_iter(self.list_absent_origins()?.map(Obstacle::AbsentOrigin));
         if absent_replicas.is_empty() {
             return if is_majority_replaced { wait_for_all(absent_origins) } else { Ok(()) };
         } else if is_majority_replaced || archives.is_empty() {

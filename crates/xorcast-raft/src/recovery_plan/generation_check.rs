@@ -81,23 +81,32 @@ impl Poll {
                 (creator, Generation { restored_at, ..Generation::new(generate_random_u64(), legacy) })
             }
         };
+        if legacy.is_none() && restores.is_empty() {
+            self.check_first_start(creator)?;
+        }
         if creator != self.own_index {
             return Err(Step::Wait(Vec::new()));
-        }
-        let archives = self.get_archives()?;
-        if legacy.is_none() && restores.is_empty() {
-            let archive =
-                archives.iter().position(|archive| archive.as_ref().is_some_and(|own| own.position.is_some()));
-            let revised = self.list_answers().find(|(_, position)| position.config_revision > 0);
-            let evidence =
-                archive.map(|index| format!("origin {index} has a log archive")).or(revised.map(|(index, own)| {
-                    format!("the configuration of replica {index} is at revision {}", own.config_revision)
-                }));
-            evidence.map_or(Ok(()), |evidence| Err(Step::RefuseEmptyCluster { evidence }))?;
         }
         self.check_archive_generations(&generation)?;
         generation.initial_directory_ids = initial_positions.map(|(_, own)| own.lineage.directory_id).collect();
         Ok(Step::CreateGeneration(Box::new(generation), self.create_timeline(0, false)))
+    }
+
+    /// Succeeds if every origin has answered that its archive is empty, and no configuration has been changed.
+    /// One empty archive proves nothing about the others, because its disk can have been replaced too.
+    fn check_first_start(&self, creator: usize) -> Decision<()> {
+        let archives = self.get_archives()?;
+        let archive = archives.iter().position(|archive| archive.as_ref().is_some_and(|own| own.position.is_some()));
+        let revised = self.list_answers().find(|(_, position)| position.config_revision > 0);
+        let evidence =
+            archive.map(|index| format!("origin {index} has a log archive")).or(revised.map(|(index, own)| {
+                format!("the configuration of replica {index} is at revision {}", own.config_revision)
+            }));
+        match evidence {
+            Some(evidence) if creator == self.own_index => Err(Step::RefuseEmptyCluster { evidence }),
+            Some(_) => Err(Step::Wait(Vec::new())),
+            None => wait_for_all(self.list_absent_origins()?.map(Obstacle::AbsentOriginAtFirstStart).collect()),
+        }
     }
 
     pub(super) fn check_archive_generations(&self, generation: &Generation) -> Decision<()> {

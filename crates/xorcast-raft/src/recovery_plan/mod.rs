@@ -37,9 +37,10 @@
 //!
 //! # Beyond that
 //!
-//! If more than `f` directories are visibly new or copied, all replicas and all origins must answer. A confirmed position
-//! that the leader's log lacks, or a log of an unrelated [`Generation`], is a conflict. It stops the cluster until an
-//! operator removes one side. No clock takes part in any decision.
+//! If more than `f` directories are visibly new or copied, all replicas and all origins must answer. That includes a first
+//! start, which looks exactly like the loss of every replica's disk. A confirmed position that the leader's log lacks, or a
+//! log of an unrelated [`Generation`], is a conflict. It stops the cluster until an operator removes one side. No clock takes
+//! part in any decision.
 
 mod disk_check;
 mod generation_check;

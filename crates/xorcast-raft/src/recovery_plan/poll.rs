@@ -90,6 +90,10 @@ impl Poll {
         self.archives.as_deref().ok_or(Step::PollArchives)
     }
 
+    pub(super) fn list_absent_origins(&self) -> Decision<impl Iterator<Item = usize>> {
+        Ok(self.get_archives()?.iter().enumerate().filter(|(_, archive)| archive.is_none()).map(|(index, _)| index))
+    }
+
     pub(super) fn list_answers(&self) -> impl Iterator<Item = (usize, &ReplicaPosition)> + Clone {
         self.replicas.iter().enumerate().filter_map(|(index, position)| Some((index, position.as_ref()?)))
     }

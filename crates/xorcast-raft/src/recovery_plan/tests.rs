@@ -86,7 +86,12 @@ fn restore_begins_only_beside_empty_directories_and_copies_of_itself() {
 fn empty_replicas_begin_no_cluster_beside_an_archive_or_a_changed_configuration() {
     let empty = ReplicaPosition::default();
     let revised = ReplicaPosition { config_revision: 4, ..ReplicaPosition::default() };
-    assert!(matches!(select_step(0, [Some(&empty); 3], None), Step::CreateGeneration(..)));
+    assert!(matches!(select_step(0, [Some(&empty); 3], Some(ArchiveStatus::default())), Step::CreateGeneration(..)));
+    for own_index in 0..3 {
+        let archives = Some(vec![Some(ArchiveStatus::default()), None]);
+        let step = Poll { own_index, replicas: vec![Some(empty.clone()); 3], archives }.select_step(false);
+        assert_eq!(step, Step::Wait(vec![Obstacle::AbsentOriginAtFirstStart(1)]));
+    }
     for (last, archive) in [(&revised, None), (&empty, create_archive(&Generation::new(1, [])))] {
         assert!(matches!(select_step(0, [&empty, &empty, last].map(Some), archive), Step::RefuseEmptyCluster { .. }));
     }

@@ -141,7 +141,7 @@ impl Scenario {
         servers.for_each(|server| self.cluster.start_server(server));
     }
 
-    fn cut_links(&mut self, server: Server, others: &[Server]) {
+    pub(super) fn cut_links(&mut self, server: Server, others: &[Server]) {
         let links = others.iter().flat_map(|&other| [(server, other), (other, server)]);
         self.record_event("partitions", server).lock_state().cut_links.extend(links);
         tracing::info!(links = ?self.cluster.lock_state().cut_links, "cut");

@@ -26,6 +26,8 @@ enum Defect {
     KeepsArchiveTimelines,
     /// An empty archive stands in for the absent replica.
     CountsEmptyArchives,
+    /// A first start takes an origin that is down for one with an empty archive.
+    SkipsAbsentOrigins,
 }
 
 fn run_seed(seed: u64, defect: Option<Defect>) -> Result<scenario::Statistics, String> {
@@ -65,7 +67,9 @@ fn seeded_faults_lose_no_confirmed_write_and_the_cluster_recovers() {
 #[test]
 fn each_broken_recovery_rule_loses_a_confirmed_write() {
     use Defect::*;
-    for defect in [TrustsRebootedDisks, IgnoresArchivedEntries, KeepsArchiveTimelines, CountsEmptyArchives] {
+    for defect in
+        [TrustsRebootedDisks, IgnoresArchivedEntries, KeepsArchiveTimelines, CountsEmptyArchives, SkipsAbsentOrigins]
+    {
         let has_loss =
             |&seed: &u64| run_seed(seed, Some(defect)).is_err_and(|error| error.contains(cluster::LOSS_TEXT));
         if std::env::var_os("XORCAST_SEEDS").is_some() {

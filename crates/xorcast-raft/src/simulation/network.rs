@@ -79,6 +79,10 @@ impl Endpoint {
     /// Shows the replica an archive's status with which its rule amounts to the broken one.
     async fn call_defective_archive(&self, index: usize, request: Bytes, defect: Defect) -> io::Result<Bytes> {
         let (Server::Replica(replica), target) = (self.source, Server::Origin(index)) else { unreachable!() };
+        let is_first_start = self.cluster.get_replica(replica).is_some_and(|own| own.node.get_timeline() == 0);
+        if defect == Defect::SkipsAbsentOrigins && is_first_start && self.cluster.get_archive(index).is_none() {
+            return Ok(encode_record(&ArchiveStatus::default()));
+        }
         let request = match decode_record(&request)? {
             ArchiveRequest::ReadLog => return self.call_server(target, request, STALL_TIMEOUT).await,
             _ if defect == Defect::KeepsArchiveTimelines => encode_record(&ArchiveRequest::GetStatus),

@@ -1,4 +1,4 @@
-//! One run: rounds of random faults within the tolerance, restores, and finally perhaps a rollback beyond it.
+//! One run: rounds of random faults within the tolerance, restores, and finally perhaps a loss of writes beyond it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -74,7 +74,13 @@ impl Scenario {
                 _ => {}
             }
         }
-        if self.random.u8(..3) == 0 { self.roll_back_all_replicas().await } else { Ok(()) }
+        if self.random.u8(..3) == 0 {
+            self.roll_back_all_replicas().await
+        } else if self.random.u8(..3) == 0 {
+            self.empty_all_replicas().await
+        } else {
+            Ok(())
+        }
     }
 
     /// Until the first replication, one disk has the only copy, so the faults spare the disks.
@@ -231,6 +237,32 @@ impl Scenario {
             cluster.access_origin_disk(index, |log| *log = ArchivedLog::default());
         }
         self.check_full_recovery().await
+    }
+
+    /// Only origin 0 keeps its disk, and it is down or cut off. The replicas wait for it, and then refuse to begin a cluster.
+    async fn empty_all_replicas(&mut self) -> Result<(), String> {
+        let (cluster, origin) =
+            (self.record_event("losses of all replicas' disks", Server::Origin(0)), Server::Origin(0));
+        let servers = cluster.list_servers();
+        servers.iter().for_each(|&server| cluster.reboot_host(server));
+        (0..cluster.replica_count).for_each(|index| drop(cluster.access_replica_disk(index, std::mem::take)));
+        (1..cluster.origin_count).for_each(|index| drop(cluster.access_origin_disk(index, std::mem::take)));
+        let is_cut_off = self.random.bool();
+        if is_cut_off {
+            self.cut_links(origin, &servers);
+        }
+        self.start_servers((!is_cut_off).then_some(origin));
+        self.pause_randomly(10_000).await;
+        let is_waiting = |own: &ReplicaProcess| own.node.list_obstacles() == [Obstacle::AbsentOriginAtFirstStart(0)];
+        self.wait_until("every replica's wait for origin 0", || cluster.list_replicas().iter().all(is_waiting)).await?;
+        self.end_faults(None);
+        match self.wait_until("the refusal of an empty cluster", || false).await {
+            Err(error) if error.contains("no replica has state, but origin 0 has a log archive") => {
+                cluster.lock_state().error = None;
+                self.restore_cluster().await
+            }
+            result => result,
+        }
     }
 
     async fn replay_archive(&self, index: usize) -> Result<ReplayedLog<WriteList>, String> {

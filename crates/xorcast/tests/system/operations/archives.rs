@@ -222,19 +222,27 @@ async fn remedy_of_a_conflict_keeps_the_writes_of_the_origin_that_it_names() {
     run_restore_script(&[PREPARE_ROLLBACK, script].concat()).await;
 }
 
-/// Open bug: journal/bugs/empty-replicas-serve-before-origins.md
+/// journal/bugs/empty-replicas-serve-before-origins.md. Origin 0 loses its disk too, so only origin 1 has the history.
 #[tokio::test]
-#[should_panic(expected = "known bug: empty replicas accept a revoked token")]
-async fn empty_replicas_serve_nobody_before_an_origin_has_answered() {
-    let output = run_restore_script(
+async fn empty_replicas_serve_nobody_before_every_origin_has_answered() {
+    run_restore_script(
         r#"
         xorcast token issue editor > leaked.token; xorcast token revoke --file leaked.token
-        stop_origins 0 1; destroy_replicas; start_replicas 0 1 2
-        if xorcast clip list --token-file leaked.token; then echo is_accepted=true; fi
+        wait_for_archives
+        stop_origins 0 1; destroy_replicas; rm -r hosts/origin-0/origin-0
+        start_replicas 0 1 2; start_server origin-0
+        expect_error 'has not caught up' xorcast clip list --token-file leaked.token
+        wait_for_status 'Replica 2 cannot vote: waiting for origin 1, because no replica has state'
+        wait_until "grep 'waiting for origin 1.*Start origin 1' coordinator-0.log"
+
+        start_server origin-1
+        if wait ${pids[coordinator-0]}; then false; fi
+        grep 'no replica has state, but origin 1 has a log archive' coordinator-0.log
+        restore_replica 0 --accept-data-loss; start_replicas 0; confirm_restore placement
+        expect_error 'has been revoked' xorcast clip list --token-file leaked.token
         "#,
     )
     .await;
-    assert!(!output.contains("is_accepted=true"), "known bug: empty replicas accept a revoked token");
 }
 
 /// journal/bugs/future-history-without-origins.md. Most of the directories return, after a reboot.
