@@ -327,6 +327,7 @@ async fn wrong_clocks_are_named_and_corrected_ones_recover() {
         run_with_offset replica-1 0 start_replica 1
         start_replica 2
         run_with_offset origin 7200 start_origin 0
+        start_origin 1; wait_for_replica 2; stop_process ${origin_pids[1]}
         wait_for_status '^0 .*has a wrong clock'
         wait_for_status 'Problem: The clock of replica 0 is (9.9|10.0|10.1) s behind'
         wait_for_status 'Problem: The clock of origin 0 is 7[12]...[0-9] s ahead'

@@ -194,6 +194,8 @@ async fn replicas_whose_directories_are_all_absent_begin_no_empty_cluster() {
         for index in 0 1; do stop_process ${origin_pids[index]}; done
         sed -i 's/^revision = .*/revision = 0/' cluster.toml
         for index in 0 1 2; do start_replica $index --data-directory empty-$index; done
+        wait_for_status 'waiting for origin 1, because no replica has state'
+        for index in 0 1; do mv origin-$index/archive archive-$index; start_origin $index; done
         wait_for_status '^Clips: +0$'
         "#,
     )

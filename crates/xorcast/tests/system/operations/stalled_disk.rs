@@ -77,7 +77,7 @@ async fn single_idle_replica_reports_no_commit_stall() {
     run_script(directory.path(), "xorcast init --cells 1 --coordinators 127.0.0.1 --origins 127.0.0.1");
     assign_free_ports(directory.path());
     let script = r#"
-        start_replica 0; wait_for_replica 0
+        start_replica 0; start_origin 0; wait_for_replica 0; stop_process ${origin_pids[0]}
         for poll_index in {1..9}; do
             sleep 1
             xorcast status > status.txt
