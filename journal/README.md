@@ -7,7 +7,6 @@ The testers' scripts that these files mention are not in the repository.
 ## Open
 
 - [The playlist of an MPEG-TS clip from an earlier release is partly an estimate during the download](bugs/earlier-transport-stream-estimate.md)
-- [Replicas that have all lost their disks serve an empty cluster until an origin answers](bugs/empty-replicas-serve-before-origins.md)
 - [Requests that are accepted during the fill in `placement` can be late](bugs/fills-delay-accepted-requests.md)
 - [A seek in an MPEG-TS clip with open groups of pictures hangs](bugs/open-gop-seek-hangs.md)
 - [Overdue requests of slow phones make every cell refuse](bugs/overdue-request-blocks-admission.md)
@@ -38,6 +37,7 @@ The manual states these, and their tests keep their assertions.
 
 ## Fixed
 
+- [Replicas that have all lost their disks serve an empty cluster until an origin answers](bugs/empty-replicas-serve-before-origins.md)
 - [A fan who waited 15 s and left appeared nowhere](bugs/abandoned-requests-appear-nowhere.md)
 - [`status` reported a wait for a commit, and exited with 0](bugs/follower-reports-commit-stall.md)
 - [A fast link was never measured on real sockets](bugs/fast-link-never-measured.md)
