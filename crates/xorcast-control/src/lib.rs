@@ -16,6 +16,7 @@ mod command_level;
 mod interface;
 mod replica;
 mod session;
+mod session_activity;
 mod state;
 mod stored_encoding;
 
@@ -25,6 +26,7 @@ pub use command_level::{CommandLevel, UnsupportedLevel};
 pub use interface::*;
 pub use replica::*;
 pub use session::*;
+pub use session_activity::*;
 pub use state::*;
 pub use stored_encoding::{StoredValueError, decode_stored, encode_stored};
 pub use xorcast_api::{ClipDetails, Forecast, LowRendition, ORIGIN_REPORT_INTERVAL, OriginReport, Phase, Publication};

@@ -40,6 +40,14 @@ impl Session {
         Self { phone, id, cell_count: parameters.cell_count, cell: None }
     }
 
+    pub fn get_phone(&self) -> PhoneId {
+        self.phone
+    }
+
+    pub fn get_cell(&self) -> Option<CellId> {
+        self.cell
+    }
+
     pub fn handle_message(&mut self, message: PhoneMessage, outputs: &mut Vec<Output>) -> Result<(), SessionError> {
         self.validate_message(&message)?;
         let (phone, session) = (self.phone, self.id);

@@ -44,6 +44,7 @@ mod query_cache;
 mod raft_transport;
 mod replica_driver;
 mod restore;
+mod session_review;
 mod state_checks;
 mod supervision;
 mod threads;

@@ -13,7 +13,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
-use xorcast_control::{Output, ReplicaInput, Session, SessionId};
+use xorcast_control::{Output, ReplicaInput, Session, SessionActivity, SessionId};
 use xorcast_net::{
     AcceptPolicy, Acceptor, Claims, DatagramPath, MessageReader, MessageSender, MessageWriter, ReceiveError,
     accept_client, get_timestamp,
@@ -24,8 +24,9 @@ use crate::attendance::{record_attendance, record_revoked_phone};
 use crate::catalog_feed::CatalogFeed;
 use crate::context::Context;
 use crate::input_lag::measure_input_lag;
-use crate::phone_table::{Connection, Transport};
+use crate::phone_table::{Connection, SessionState, Transport};
 use crate::phone_updates::{push_configs, send_config};
+use crate::session_review::review_sessions;
 
 /// Limit on a phone's message. The largest is a placement report of the whole catalog.
 const MAX_MESSAGE_BYTES: usize = 512 << 10;
@@ -38,8 +39,6 @@ const MAX_COST_PER_SECOND: usize = 2000;
 /// A connection is closed when its data has been unacknowledged for this long. TCP's backoff would otherwise stall it
 /// for up to two minutes after a partition, while the replica counts on the phone.
 const USER_TIMEOUT: Duration = Duration::from_secs(12);
-/// Connections whose token has expired or been revoked are closed at this interval.
-const TOKEN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Accepts phones once the replica is ready; until then they wait in the listen backlog.
 /// Handshakes run on `handshake_runtime`, so that a burst of them does not delay orders and opt-outs.
@@ -51,7 +50,7 @@ pub async fn serve_phones(
 ) -> Infallible {
     context.wait_until_ready().await;
     context.venue.wait_for_restore_confirmation().await;
-    tokio::spawn(close_unauthorized_connections(context.clone()));
+    handshake_runtime.spawn(review_sessions(context.clone()));
     tokio::spawn(measure_input_lag(context.clone()));
     tokio::spawn(push_configs(context.clone()));
     handshake_runtime.spawn(record_attendance(context.clone()));
@@ -102,7 +101,8 @@ async fn serve_connection(
 ) {
     let sender = writer.spawn_sender(MAX_QUEUED_BYTES);
     let ((path, key), mut outputs) = (DatagramPath::generate(), Vec::new());
-    let session = Arc::new(Mutex::new(Session::open(&context.config.venue, phone, session_id, &mut outputs)));
+    let router = Session::open(&context.config.venue, phone, session_id, &mut outputs);
+    let session = Arc::new(Mutex::new(SessionState { router, activity: SessionActivity::new(get_timestamp()) }));
     let (path, channel_id) = (Arc::new(path), key.channel_id);
     let connection = Connection {
         session: session_id,
@@ -110,7 +110,7 @@ async fn serve_connection(
         sender: sender.clone(),
         channel_id,
         path: path.clone(),
-        router: session.clone(),
+        state: session.clone(),
         datagram_permits: Arc::new(Semaphore::new(MAX_QUEUED_DATAGRAMS)),
     };
     if !context.phones.insert_connection(phone, connection) {
@@ -124,7 +124,9 @@ async fn serve_connection(
     sender.send(&catalog.build_summary_message());
     let result = forward_messages(&context, &catalog, &session, (reader, &sender), &path).await;
     // `Ok` means that the sender has closed, which a timeout in a write also causes.
-    if result.as_ref().err().is_none_or(|error| matches!(error.downcast_ref(), Some(ReceiveError::Io(_)))) {
+    if !session.lock().activity.is_disconnected()
+        && result.as_ref().err().is_none_or(|error| matches!(error.downcast_ref(), Some(ReceiveError::Io(_))))
+    {
         outputs.push(Output::Replica(ReplicaInput::ConnectionLost { phone, session: session_id }));
     }
     if let Err(error) = result {
@@ -132,14 +134,14 @@ async fn serve_connection(
     }
     sender.close();
     context.phones.remove_connection(phone, session_id);
-    session.lock().clone().close(&mut outputs);
+    session.lock().router.clone().close(&mut outputs);
     context.deliver_session_outputs(&mut outputs).await;
 }
 
 async fn forward_messages(
     context: &Arc<Context>,
     catalog: &Arc<CatalogFeed>,
-    session: &Mutex<Session>,
+    session: &Mutex<SessionState>,
     (mut reader, sender): (MessageReader, &MessageSender),
     path: &DatagramPath,
 ) -> Result<(), Box<dyn Error + Send + Sync>> {
@@ -154,6 +156,10 @@ async fn forward_messages(
                 () = &mut closure => return Ok(()),
                 message = reader.receive() => message?,
             };
+            // The phone repeats a request on its next connection. Accepted here, it would lose its capacity.
+            if !session.lock().record_message(&message) && matches!(message, PhoneMessage::Request { .. }) {
+                continue;
+            }
             if message.tolerates_loss() {
                 path.close_path();
             }
@@ -166,7 +172,7 @@ async fn forward_messages(
                 sender.send(&CoordinatorMessage::EchoReply { id });
                 continue;
             }
-            session.lock().handle_message(message, &mut outputs)?;
+            session.lock().router.handle_message(message, &mut outputs)?;
             context.deliver_session_outputs(&mut outputs).await;
         }
         tokio::time::sleep_until(window_end).await;
@@ -176,9 +182,10 @@ async fn forward_messages(
 /// Passes `message` to its cell directly, so that it waits for no earlier message of the connection.
 pub fn forward_datagram(context: &Context, connection: &Connection, message: PhoneMessage) {
     context.metrics.received_traffic.record_message(&message, Transport::Datagram);
-    let mut outputs = Vec::new();
+    let (mut outputs, mut session) = (Vec::new(), connection.state.lock());
+    session.record_message(&message);
     if let Ok(permit) = connection.datagram_permits.clone().try_acquire_owned()
-        && connection.router.lock().handle_message(message, &mut outputs).is_ok()
+        && session.router.handle_message(message, &mut outputs).is_ok()
         && let Some(Output::Cell { cell, input }) = outputs.pop()
     {
         context.cells[cell.0 as usize].mailbox.send_with_permit(input, Some(permit));
@@ -192,18 +199,5 @@ fn get_message_cost(message: &PhoneMessage) -> usize {
         PhoneMessage::Status(_) | PhoneMessage::Resume { .. } | PhoneMessage::ReportSenders { .. } => 10,
         PhoneMessage::Catalog(_) => 4,
         _ => 1,
-    }
-}
-
-async fn close_unauthorized_connections(context: Arc<Context>) {
-    loop {
-        tokio::time::sleep(TOKEN_CHECK_INTERVAL).await;
-        let now = get_timestamp() - context.clock_state.borrow().get_possible_lead();
-        let revoked_ids = context.venue.read_state().get_revoked_token_ids().clone();
-        context.phones.visit_connections(|Connection { claims, sender, .. }| {
-            if claims.expires_at <= now || claims.is_revoked(|id| revoked_ids.contains(id)) {
-                sender.close();
-            }
-        });
     }
 }

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
-use xorcast_control::{Session, SessionId, TokenIds};
-use xorcast_net::{Claims, DatagramPath, DatagramServer, MessageSender};
+use xorcast_control::{Session, SessionActivity, SessionId, TokenIds};
+use xorcast_net::{Claims, DatagramPath, DatagramServer, MessageSender, get_timestamp};
 use xorcast_proto::{CoordinatorMessage, PhoneId, PhoneMessage};
 
 pub struct Connection {
@@ -17,10 +17,23 @@ pub struct Connection {
     pub sender: MessageSender,
     pub channel_id: u64,
     pub path: Arc<DatagramPath>,
-    /// Routes the messages of both transports.
-    pub router: Arc<Mutex<Session>>,
+    pub state: Arc<Mutex<SessionState>>,
     /// One for each datagram that may wait in a cell's mailbox. Further ones are dropped.
     pub datagram_permits: Arc<Semaphore>,
+}
+
+pub struct SessionState {
+    /// Routes the messages of both transports.
+    pub router: Session,
+    pub activity: SessionActivity,
+}
+
+impl SessionState {
+    /// Returns `false` if the phone has been sent `Disconnect`.
+    pub fn record_message(&mut self, message: &PhoneMessage) -> bool {
+        self.activity.record_message(get_timestamp(), message);
+        !self.activity.is_disconnected()
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -72,6 +85,10 @@ impl PhoneTable {
 
     pub fn visit_connections(&self, visit: impl FnMut(&Connection)) {
         self.connections.read().by_phone.values().for_each(visit);
+    }
+
+    pub fn visit_connection(&self, phone: PhoneId, visit: impl FnMut(&Connection)) {
+        self.connections.read().by_phone.get(&phone).into_iter().for_each(visit);
     }
 
     /// Keeps the connection that was accepted later, and closes the other.

@@ -140,3 +140,30 @@ async fn resumption_ends_the_backoff_after_a_closed_connection() {
     };
     timeout(TIMEOUT, reconnect_repeatedly).await.expect("the phone has waited for its backoff");
 }
+
+/// `reconnect_after` exceeds [`TIMEOUT`].
+async fn disconnect_phone(phone: &Phone, mut connection: Connection) {
+    connection.send_message(CoordinatorMessage::Disconnect { reconnect_after: Duration::from_secs(600) }).await;
+    phone.watch_status().wait_for(|status| status.connected_replica_count == 0).await.unwrap();
+}
+
+#[tokio::test]
+async fn disconnected_phone_connects_again_for_a_request() {
+    let directory = tempfile::tempdir().unwrap();
+    let (phone, replica, connection) = start_phone(directory.path()).await;
+    disconnect_phone(&phone, connection).await;
+    check_decision_on_new_connection(&phone, &replica).await;
+}
+
+#[tokio::test]
+async fn disconnected_phone_stays_away_until_its_resumption() {
+    let directory = tempfile::tempdir().unwrap();
+    let (phone, replica, mut connection) = start_phone(directory.path()).await;
+    phone.set_suspended(true);
+    connection.receive_matching(|message| matches!(message, PhoneMessage::SetSuspended { .. }).then_some(())).await;
+    disconnect_phone(&phone, connection).await;
+    // After any other end of a connection, the phone waits at most 1.2 s.
+    assert!(timeout(Duration::from_secs(2), replica.listener.accept()).await.is_err());
+    phone.set_suspended(false);
+    replica.accept_connection().await;
+}

@@ -218,7 +218,7 @@ pub enum PhoneMessage {
         #[n(0)]
         id: u64,
     },
-    /// To the planner: the app is about to be suspended, so its requests keep their capacity if the connection closes.
+    /// To every replica: the app is about to be suspended, so its requests keep their capacity if the connection closes.
     #[n(41)]
     SetSuspended {
         #[n(0)]
@@ -392,6 +392,13 @@ pub enum CoordinatorMessage {
     ReleaseCopies {
         #[n(0)]
         contents: Vec<ContentId>,
+    },
+    /// The replica closes an unused connection. The phone opens another one when it needs the replica, when it resumes
+    /// from a suspension, or after about `reconnect_after`.
+    #[n(50)]
+    Disconnect {
+        #[n(0)]
+        reconnect_after: Duration,
     },
 }
 

@@ -28,6 +28,8 @@ pub const MAX_CLOCK_OFFSET_S: f64 = 0.1;
 pub const REPLICA_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
 /// A standby takes over the cells of a replica whose last heartbeat is older than this.
 pub const REPLICA_TIMEOUT: Duration = Duration::from_millis(350);
+/// During a match, a phone sends `Status` to its replicas in turn, to one at each such interval.
+pub const STATUS_INTERVAL: Duration = Duration::from_secs(10);
 /// A bus that keeps up with its planner sends an order within this time.
 pub const MAX_RADIO_DELAY: Duration = Duration::from_millis(200);
 /// A starved planner orders up to this far ahead of the bus.

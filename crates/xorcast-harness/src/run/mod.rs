@@ -241,7 +241,7 @@ impl Run {
             let (mut last_state, mut last_progress_at) = ((0, 0), get_timestamp());
             loop {
                 phone_pool.check_phones()?;
-                // A phone counts as connected only while all of its replicas run.
+                // A phone counts as connected only once it has reached all of its replicas.
                 let completed_count =
                     phone_pool.count_phones(|phone| phone.is_filled && (phone.is_connected || options.tolerates_exits));
                 options.progress.send_replace(Progress { stage: Stage::Placement, completed_count, total_count });

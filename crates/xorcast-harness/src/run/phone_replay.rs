@@ -351,7 +351,9 @@ impl PhoneReplay {
             Event::Ready { gateway_url } => observations.gateway_url = Some(gateway_url),
             Event::Connectivity { replica_count, has_radio } => {
                 let replicas = self.context.launcher.setup.config.list_phone_replicas(xorcast_proto::CellId(0));
-                observations.is_connected = has_radio && replica_count == replicas.count();
+                // A replica that is short of files disconnects idle phones.
+                let was_connected = observations.is_connected || replica_count == replicas.count();
+                observations.is_connected = has_radio && was_connected;
             }
             Event::FillProgress { stored_bytes, is_complete, .. } => {
                 (observations.stored_bytes, observations.is_filled) = (stored_bytes, is_complete);

@@ -46,7 +46,7 @@ impl AcceptPolicy {
     pub const PHONES: Self = Self { reserved_file_count: 192, max_anonymous_count: 8192, ..Self::STAFF };
 
     /// Returns the lowest descriptor that a connection must not have.
-    fn get_descriptor_limit(self) -> u64 {
+    pub fn get_descriptor_limit(self) -> u64 {
         let file_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         file_limit - self.reserved_file_count.min(file_limit / 4)
     }

@@ -68,6 +68,10 @@ impl PlannerLink {
         self.get_planner().is_some_and(|planner| self.send_to_replica(planner, message, outputs))
     }
 
+    pub fn send_to_all_replicas(&self, message: &PhoneMessage, outputs: &mut Vec<Output>) {
+        self.connected_replicas.iter().for_each(|&replica| _ = self.send_to_replica(replica, message.clone(), outputs));
+    }
+
     /// Sends `Close`, and repeats it to a new planner if the current one fails at about this time.
     pub fn send_close(&mut self, now: Timestamp, serial: RequestSerial, outputs: &mut Vec<Output>) {
         let is_sent = self.send_to_planner(PhoneMessage::Close { serial }, outputs);
@@ -139,6 +143,7 @@ impl Phone {
         self.handle_replica_disconnected(replica);
         self.link.connected_replicas.push(replica);
         self.send_status(replica, outputs);
+        self.repeat_suspension_notice(replica, outputs);
         if self.link.get_planner() == Some(replica) {
             self.synchronize_planner(now, outputs);
         }
@@ -243,6 +248,7 @@ impl Phone {
         (self.link.epoch, self.link.progress_pace) = (Some(epoch), ProgressPace::Normal);
         self.send_status(replica, outputs);
         lease_requested_at.into_iter().for_each(|requested_at| self.renew_lease(replica, requested_at, outputs));
+        self.repeat_suspension_notice(replica, outputs);
         self.synchronize_planner(now, outputs);
         if is_new_planner && self.is_sharing() {
             self.report_fetched_pieces(outputs);
@@ -252,7 +258,6 @@ impl Phone {
 
     fn synchronize_planner(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {
         self.link.repeat_closes(now, outputs);
-        self.repeat_suspension_notice(outputs);
         self.repeat_requests(now, outputs);
     }
 
@@ -291,7 +296,7 @@ impl Phone {
     }
 
     pub(super) fn broadcast_status(&self, outputs: &mut Vec<Output>) {
-        self.link.connected_replicas.iter().for_each(|&replica| self.send_status(replica, outputs));
+        self.link.send_to_all_replicas(&PhoneMessage::Status(self.get_status()), outputs);
     }
 
     pub(super) fn report_unresponsive_planner(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {

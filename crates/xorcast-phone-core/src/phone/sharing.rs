@@ -80,13 +80,13 @@ impl Phone {
     pub fn set_suspended(&mut self, now: Timestamp, is_suspended: bool, outputs: &mut Vec<Output>) {
         self.sharing.is_suspended = is_suspended;
         self.update_sharing(now, outputs);
-        self.link.send_to_planner(PhoneMessage::SetSuspended { is_suspended }, outputs);
+        self.link.send_to_all_replicas(&PhoneMessage::SetSuspended { is_suspended }, outputs);
     }
 
     /// A new planner or session assumes that the app runs.
-    pub(super) fn repeat_suspension_notice(&mut self, outputs: &mut Vec<Output>) {
+    pub(super) fn repeat_suspension_notice(&mut self, replica: ReplicaIndex, outputs: &mut Vec<Output>) {
         if self.sharing.is_suspended {
-            self.link.send_to_planner(PhoneMessage::SetSuspended { is_suspended: true }, outputs);
+            self.link.send_to_replica(replica, PhoneMessage::SetSuspended { is_suspended: true }, outputs);
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use tokio::sync::watch;
 use xorcast_net::MessageSender;
 use xorcast_proto::{CatalogRequest, ListingSummary, PhoneMessage, ReplicaIndex};
 
@@ -14,11 +15,13 @@ pub(super) struct Replicas {
     links: BTreeMap<ReplicaIndex, Link>,
     /// Selects among equally current replicas. Its random start spreads the phones over them.
     selector: usize,
+    /// Notified when a request has found no connection.
+    pub connection_demands: watch::Sender<()>,
 }
 
 impl Default for Replicas {
     fn default() -> Self {
-        Self { links: BTreeMap::new(), selector: fastrand::u16(..).into() }
+        Self { links: BTreeMap::new(), selector: fastrand::u16(..).into(), connection_demands: Default::default() }
     }
 }
 
@@ -49,6 +52,9 @@ impl Replicas {
 
     /// Sends `request` to a replica that has the newest listing. Returns `false` if none is connected.
     pub fn send_request(&self, selector: usize, request: CatalogRequest) -> bool {
+        if self.links.is_empty() {
+            self.connection_demands.send_replace(());
+        }
         let newest_digest = self.find_newest_summary().map(|summary| summary.digest);
         let is_current = |link: &&Link| link.summary.map(|summary| summary.digest) == newest_digest;
         let candidates: Vec<_> = self.links.values().filter(is_current).collect();

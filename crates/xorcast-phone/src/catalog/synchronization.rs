@@ -43,6 +43,11 @@ impl Catalog {
         self.0.replicas.send_modify(|replicas| replicas.set_sender(replica, sender));
     }
 
+    /// The receiver changes when a request has found no connection.
+    pub(crate) fn watch_connection_demands(&self) -> tokio::sync::watch::Receiver<()> {
+        self.0.replicas.borrow().connection_demands.subscribe()
+    }
+
     pub(crate) fn handle_message(&self, replica: ReplicaIndex, message: CatalogMessage) {
         let summary = match message {
             CatalogMessage::Poster { hash, data } => return self.0.poster_requests.complete_requests(hash, data),

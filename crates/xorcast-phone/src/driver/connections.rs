@@ -11,7 +11,7 @@ use xorcast_net::{Address, Backoff, ConnectError, DatagramClient, MessageReader,
 use xorcast_origin_client::{FetchClient, FetchEvent};
 use xorcast_phone_core::OriginIndex;
 use xorcast_phone_core::placement::Placement;
-use xorcast_proto::timing::HANDSHAKE_ROUND_TRIPS;
+use xorcast_proto::timing::{HANDSHAKE_ROUND_TRIPS, STATUS_INTERVAL};
 use xorcast_proto::{CellId, ConfigUpdate, CoordinatorMessage, OriginRequest, ReplicaIndex};
 
 use super::configuration::Credentials;
@@ -23,8 +23,6 @@ const MAX_MESSAGE_BYTES: usize = 16 << 20;
 const RECONNECT_DELAYS: RangeInclusive<Duration> = Duration::from_millis(400)..=Duration::from_secs(20);
 /// A connection stays open this long after the phone has left its cell, so that the old planner learns of the move.
 const LINGER_DURATION: Duration = Duration::from_secs(1);
-/// A replica closes a connection after an outage of 12 s, so each such outage contains a probe.
-const PROBE_INTERVAL: Duration = Duration::from_secs(10);
 /// A replica sends its configuration right after the handshake, unless that is at revision 0.
 const CONFIG_POLL_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -70,7 +68,7 @@ impl super::Driver {
             drop(statuses.wait_for(|status| status.connected_replica_count == 0).await);
             // All phones of a cell lose their replicas together.
             tokio::time::sleep(RECONNECT_DELAYS.end().mul_f64(0.25 + 0.75 * fastrand::f64())).await;
-            if statuses.borrow().connected_replica_count > 0 {
+            if statuses.borrow().connected_replica_count > 0 || self.has_deferred_link() {
                 continue;
             }
             let credentials = self.get_credentials();
@@ -160,19 +158,28 @@ impl super::Driver {
                         });
                     }
                     let tester = ConnectionTester::default();
-                    let error = tokio::select! {
-                        error = self.receive_replica_messages(replica, reader, &datagrams, &tester) => error,
-                        () = sender.wait_until_closed() => ReceiveError::Closed,
+                    let result = tokio::select! {
+                        result = self.receive_replica_messages(replica, reader, &datagrams, &tester) => result,
+                        () = sender.wait_until_closed() => Err(ReceiveError::Closed),
                         attempt = tester.wait_for_replacement(&mut resumptions, &sender, connect_replacement) => {
                             replacement = Some(attempt);
                             self.silent_failures.notify_one();
-                            std::io::Error::from(std::io::ErrorKind::TimedOut).into()
+                            Err(std::io::Error::from(std::io::ErrorKind::TimedOut).into())
                         }
                     };
-                    tracing::debug!(%replica, %error, "lost the connection to a replica");
+                    tracing::debug!(%replica, ?result, "the connection to a replica has ended");
                     sender.close();
+                    drop(tasks);
                     self.set_replica_sender(replica, None);
+                    if let Ok(reconnect_after) = result {
+                        if !tester.has_unanswered_echo() {
+                            self.defer_connection(reconnect_after, &mut resumptions).await;
+                        }
+                        (backoff, was_connected) = (Backoff::new(get_timestamp(), RECONNECT_DELAYS), false);
+                        continue;
+                    }
                     self.connection_retries.send_replace(());
+                    self.connection_demands.send_replace(());
                     if tester.has_unanswered_echo() || replacement.is_some() {
                         continue;
                     }
@@ -201,11 +208,13 @@ impl super::Driver {
         });
     }
 
-    /// An idle phone learns that a replica has closed its connection only when it sends a packet.
+    /// An idle phone learns that a replica has closed its connection only when it sends a packet. A replica does so after
+    /// an outage of 12 s, so each such outage contains a probe. The probes also show each replica that the app runs.
     /// It can have missed the start of the match in that way, so a phone that has a radio link always probes.
     /// So does one whose app subscribes to the catalog. A read of the listing causes one probe.
     pub(super) async fn run_connection_probes(self: Arc<Self>, mut is_match_live: watch::Receiver<bool>) {
         let (mut statuses, mut subscriber_count) = (self.status.subscribe(), self.catalog.watch_subscriber_count());
+        let mut probe_count = usize::from(fastrand::u8(..));
         loop {
             let wait_for_match = async {
                 tokio::select! {
@@ -213,7 +222,7 @@ impl super::Driver {
                     _ = statuses.wait_for(|status| status.radio_cell.is_some()) => {}
                 }
                 // All phones learn of the match's start together.
-                tokio::time::sleep(PROBE_INTERVAL.mul_f64(fastrand::f64())).await;
+                tokio::time::sleep(STATUS_INTERVAL.mul_f64(fastrand::f64())).await;
             };
             let mut is_catalog_used = tokio::select! {
                 () = wait_for_match => false,
@@ -224,8 +233,10 @@ impl super::Driver {
                 || *is_match_live.borrow()
                 || statuses.borrow().radio_cell.is_some()
             {
-                self.probe_connections(fastrand::choice(self.list_connected_replicas()));
-                tokio::time::sleep(PROBE_INTERVAL).await;
+                let replicas = self.list_connected_replicas();
+                probe_count += 1;
+                self.probe_connections(probe_count.checked_rem(replicas.len()).map(|index| replicas[index]));
+                tokio::time::sleep(STATUS_INTERVAL).await;
             }
         }
     }
@@ -260,13 +271,14 @@ impl super::Driver {
         });
     }
 
+    /// Returns the `reconnect_after` of a `Disconnect`.
     async fn receive_replica_messages(
         &self,
         replica: ReplicaIndex,
         mut reader: MessageReader,
         datagrams: &DatagramClient,
         tester: &ConnectionTester,
-    ) -> ReceiveError {
+    ) -> Result<Duration, ReceiveError> {
         loop {
             let message = match reader.take_buffered().transpose() {
                 Some(message) => message,
@@ -279,6 +291,7 @@ impl super::Driver {
                 },
             };
             match message {
+                Ok(CoordinatorMessage::Disconnect { reconnect_after }) => return Ok(reconnect_after),
                 Ok(CoordinatorMessage::EchoReply { id }) => tester.record_answer(id),
                 Ok(CoordinatorMessage::Catalog(message)) => self.catalog.handle_message(replica, *message),
                 Ok(CoordinatorMessage::DatagramKey(key)) => datagrams.set_key(&key),
@@ -295,7 +308,7 @@ impl super::Driver {
                     }
                     self.pass_message_to_delivery(replica, message);
                 }
-                Err(error) => return error,
+                Err(error) => return Err(error),
             }
         }
     }

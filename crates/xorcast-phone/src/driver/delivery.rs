@@ -95,6 +95,10 @@ impl DeliveryState {
         &mut self.settings
     }
 
+    pub fn has_requests(&self) -> bool {
+        !self.requests.is_empty()
+    }
+
     fn has_unsaved_uploads(&self) -> bool {
         self.settings.uploaded_bytes != self.machine.get_uploaded_bytes()
     }
@@ -174,6 +178,7 @@ impl Driver {
             let (registry, control) = (self.gateway.get_registry().clone(), Arc::downgrade(self));
             let (publisher, request) = RequestPublisher::new(registry, serial, Some(control));
             state.requests.insert(serial, publisher);
+            self.connection_demands.send_replace(());
             if state.replicas.is_empty() {
                 self.connection_retries.send_replace(());
             }
@@ -191,6 +196,7 @@ impl Driver {
     }
 
     pub fn prefetch_clip(&self, clip_id: &str) {
+        self.connection_demands.send_replace(());
         self.update_delivery(|delivery, now, outputs| delivery.prefetch_clip(now, clip_id.to_owned(), outputs));
     }
 

@@ -10,6 +10,7 @@ mod configuration;
 mod connections;
 mod delivery;
 mod directory;
+mod disconnection;
 mod fill;
 mod fill_chunks;
 mod placement;
@@ -23,6 +24,7 @@ mod timer;
 mod transmissions;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
@@ -68,6 +70,10 @@ pub(crate) struct Driver {
     network_changes: watch::Sender<()>,
     /// Notified when a replica that the phone could not reach is needed, or has probably returned.
     connection_retries: watch::Sender<()>,
+    /// Notified when the phone needs the replicas that have sent it `Disconnect`.
+    connection_demands: watch::Sender<()>,
+    /// The replicas that have sent `Disconnect`, and to which the phone does not try to connect yet.
+    deferred_link_count: AtomicUsize,
     /// Notified when the app runs again after a suspension.
     resumptions: watch::Sender<()>,
     /// Notified when a connection to a replica has died without a packet, as those to the origins then have.
@@ -146,6 +152,8 @@ impl Driver {
             lease_renewed: Notify::new(),
             network_changes: watch::Sender::default(),
             connection_retries: watch::Sender::default(),
+            connection_demands: watch::Sender::default(),
+            deferred_link_count: AtomicUsize::new(0),
             resumptions: watch::Sender::default(),
             silent_failures: Notify::new(),
             clock_polled_at: Mutex::new(xorcast_net::get_timestamp()),

@@ -90,6 +90,21 @@ async fn idle_fetch_connections_yield_to_an_accepted_request() -> Result<()> {
     timeout(TIMEOUT, check_service(&cluster)).await?
 }
 
+#[tokio::test]
+async fn replica_serves_more_phones_than_it_has_files() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let (cluster, _directory) = start_limited_cluster().await?;
+    let config = &cluster.setup.config;
+    let connect_phone = async |index| {
+        let token = cluster.setup.issue_token(Scope::Phone(PhoneId(2 + index as u64)));
+        let connector = Connector::for_phone(config, ServerRole::Coordinator, token)?;
+        anyhow::Ok(connector.connect(&config.coordinators[0].phone_address, 1024).await?)
+    };
+    let connections = stream::iter(0..FILE_LIMIT).map(connect_phone).buffer_unordered(FILE_LIMIT / 10);
+    let _connections: Vec<_> = connections.try_collect().await?;
+    timeout(TIMEOUT, check_service(&cluster)).await?
+}
+
 /// A new modification time makes the origin open the file again, while its limit allows no new descriptor.
 #[cfg(target_os = "linux")]
 #[tokio::test]
