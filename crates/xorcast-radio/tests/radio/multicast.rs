@@ -9,7 +9,7 @@ use std::time::Duration;
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
-use xorcast_proto::{CellId, PhoneId};
+use xorcast_proto::{CellId, ContentId, PhoneId};
 use xorcast_radio::{MulticastConfig, Radio, RadioCommand, TransmitOutcome};
 
 use crate::isolation::run_in_namespaces;
@@ -54,6 +54,10 @@ struct Host {
 impl Host {
     /// Starts a radio without a network.
     async fn start(name: &str, phone: u8, interface: Ipv4Addr) -> Self {
+        Self::start_with_rate(name, phone, interface, 8.0).await
+    }
+
+    async fn start_with_rate(name: &str, phone: u8, interface: Ipv4Addr, mbit_s: f64) -> Self {
         let namespace = Namespace::create(name);
         let file = std::fs::File::open(format!("/run/netns/{}", namespace.0)).unwrap();
         let enter_namespace =
@@ -65,7 +69,7 @@ impl Host {
             .build()
             .unwrap();
         let group = SocketAddrV4::new(Ipv4Addr::new(239, 255, 0, 1), 7500);
-        let config = MulticastConfig { phone: PhoneId(phone.into()), group, interface, mbit_s: 8.0 };
+        let config = MulticastConfig { phone: PhoneId(phone.into()), group, interface, mbit_s };
         let (cell, cell_receiver) = watch::channel(CELL);
         let radio = runtime.spawn(async move { Radio::open_multicast(config, cell_receiver) }).await.unwrap().unwrap();
         Self { endpoint: Endpoint::with_cell(radio, None).await, cell, runtime: Some(runtime), namespace }
@@ -93,7 +97,11 @@ impl Drop for Host {
 }
 
 async fn create_host(switch: &Namespace, phone: u8) -> Host {
-    let mut host = Host::start(&phone.to_string(), phone, Ipv4Addr::new(192, 0, 2, phone)).await;
+    create_host_with_rate(switch, phone, 8.0).await
+}
+
+async fn create_host_with_rate(switch: &Namespace, phone: u8, mbit_s: f64) -> Host {
+    let mut host = Host::start_with_rate(&phone.to_string(), phone, Ipv4Addr::new(192, 0, 2, phone), mbit_s).await;
     host.add_interface(switch, phone).await;
     host.endpoint.expect_events([Event::Cell(CELL)]).await;
     host
@@ -280,4 +288,87 @@ async fn frames_expire_while_the_sender_is_suspended() {
     // This blocks the runtime's only thread.
     sender.runtime.as_ref().unwrap().spawn(async { std::thread::sleep(Duration::from_secs(1)) });
     sender.endpoint.expect_events([DROPPED]).await;
+}
+
+#[tokio::test]
+async fn phone_is_a_member_of_the_group_only_while_it_has_subscriptions() {
+    if run_in_namespaces() {
+        return;
+    }
+    let switch = create_switch();
+    let (mut sender, mut receiver) = (create_host(&switch, 1).await, create_host(&switch, 2).await);
+    let is_member = |host: &Host, name: &str| host.namespace.run_ip(&format!("maddress show {name}")).contains("239.");
+    let collect = |pieces: &[u16]| RadioCommand::SubscribePieces {
+        content: ContentId(5),
+        pieces: pieces.iter().copied().collect(),
+    };
+    for (start, end) in [(build_subscribe(&[5]), build_subscribe(&[])), (collect(&[0]), collect(&[]))] {
+        receiver.endpoint.radio.send_command(start);
+        receiver.endpoint.transmit_frames(&[], 0, None).await;
+        sender.endpoint.transmit_frames(&[5], 1, None).await;
+        receiver.endpoint.expect_events([Event::Frame(1, 0)]).await;
+        assert!(is_member(&receiver, "wlan2") && !is_member(&sender, "wlan1"));
+        receiver.endpoint.radio.send_command(end);
+        let wait_for_leave = async {
+            while is_member(&receiver, "wlan2") {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        };
+        tokio::time::timeout(TEST_TIMEOUT, wait_for_leave).await.unwrap();
+    }
+}
+
+/// Returns how many packets the host has given to its interface. A batch counts as one.
+fn count_sends(host: &Host) -> usize {
+    let path = "/sys/class/net/wlan1/statistics/tx_packets";
+    run_ip(&format!("netns exec {} cat {path}", host.namespace.0)).trim().parse().unwrap()
+}
+
+#[tokio::test]
+async fn fast_link_carries_frames_in_batches_unless_its_mtu_is_small() {
+    if run_in_namespaces() {
+        return;
+    }
+    let switch = create_switch();
+    let (mut sender, mut receiver) = (create_host_with_rate(&switch, 1, 1600.0).await, create_host(&switch, 2).await);
+    receiver.endpoint.set_subscriptions(&[5]).await;
+    for mtu in [1500, 900] {
+        sender.namespace.run_ip(&format!("link set wlan1 mtu {mtu}"));
+        let initial_count = count_sends(&sender);
+        for _ in 0..40 {
+            // The frames of the two clips have the same length, and only the second ones are subscribed to.
+            let RadioCommand::Transmit { frames, .. } = build_transmit(&[6], 3, None) else { unreachable!() };
+            sender.endpoint.radio.send_command(RadioCommand::Transmit { frames, confirmation: None });
+            sender.endpoint.transmit_frames(&[5], 40, None).await;
+            receiver.endpoint.expect_events((0..40).map(|stripe| Event::Frame(1, stripe))).await;
+        }
+        assert_eq!(count_sends(&sender) - initial_count < 40 * 40, mtu == 1500);
+    }
+}
+
+#[tokio::test]
+async fn opt_out_waits_for_the_batch_on_a_link_that_has_slowed_and_the_next_sends_are_single() {
+    if run_in_namespaces() {
+        return;
+    }
+    let switch = create_switch();
+    let mut sender = create_host_with_rate(&switch, 1, 1600.0).await;
+    let namespace = sender.namespace.0.clone();
+    let run_tc = |arguments: &str| run_ip(&format!("netns exec {namespace} tc {arguments}"));
+    let count_queued_frames = || {
+        let statistics = run_tc("-statistics -raw qdisc show dev wlan1");
+        let field = statistics.split_whitespace().skip_while(|&field| field != "backlog").nth(1).unwrap();
+        field.trim_end_matches('b').parse::<usize>().unwrap() / FRAME_BYTES
+    };
+    sender.endpoint.transmit_frames(&[5], 1000, None).await;
+    // A batch takes 1 s.
+    run_tc("qdisc add dev wlan1 root tbf rate 200kbit burst 2000 limit 2000000");
+    for max_frame_count in [25, 1] {
+        sender.endpoint.radio.send_command(build_transmit(&[5], 1000, None));
+        sender.endpoint.expect_events([DROPPED]).await;
+        assert!(count_queued_frames() <= max_frame_count);
+        sender.endpoint.radio.send_command(RadioCommand::Purge);
+        tokio::time::timeout(TEST_TIMEOUT, sender.endpoint.radio.get_sender().wait_until_drained()).await.unwrap();
+        assert_eq!(count_queued_frames(), 0);
+    }
 }
