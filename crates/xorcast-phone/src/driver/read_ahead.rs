@@ -60,7 +60,7 @@ impl Driver {
             if let RadioEvent::Frame { frame, .. } = event
                 && let Ok((FrameHeader { terms, .. }, _)) = FrameHeader::parse(frame)
                 && terms.len() > 1
-                && transmissions.last() != Some(&terms)
+                && !transmissions.iter().rev().any(|earlier| *earlier == terms)
             {
                 transmissions.push(terms);
             }

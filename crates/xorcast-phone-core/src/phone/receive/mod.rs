@@ -1,8 +1,11 @@
 //! The receive path: from a frame to a symbol of a download. Frames are untrusted; a malformed one is ignored.
 
+mod known_pieces;
+
 use xorcast_coding::xor_into;
 use xorcast_proto::{FrameHeader, PhoneId, PieceIndex, StripeIndex, Term, Timestamp};
 
+use self::known_pieces::{KnownPiece, KnownPieces};
 use super::Phone;
 use crate::Output;
 use crate::download::Download;
@@ -12,15 +15,7 @@ use crate::symbol_store::{Entry, Source, Validity};
 #[derive(Default)]
 pub(super) struct SideInformation {
     symbol: Vec<u8>,
-    /// The piece last read for each known term of a frame. The frames of a transmission arrive consecutively,
-    /// so a piece is read and verified once for all of its stripes.
-    pieces: Vec<KnownPiece>,
-}
-
-struct KnownPiece {
-    /// The term that `data` holds.
-    term: Option<Term>,
-    data: Box<[u8]>,
+    pieces: KnownPieces,
 }
 
 impl Phone {
@@ -108,12 +103,9 @@ impl Phone {
         outputs: &mut Vec<Output>,
     ) -> Option<Validity> {
         payload.clone_into(&mut buffers.symbol);
-        while buffers.pieces.len() < header.terms.len() - 1 {
-            let data = vec![0; self.config.geometry.piece_bytes() as usize].into();
-            buffers.pieces.push(KnownPiece { term: None, data });
-        }
         let mut validity = Validity::Unverified;
-        for (&term, known) in header.terms.iter().filter(|&&term| term != target).zip(&mut buffers.pieces) {
+        for &term in header.terms.iter().filter(|&&term| term != target) {
+            let known = buffers.pieces.select_slot(term, header.stripe, self.config.geometry);
             let (symbol, is_verified) = self.read_known_symbol(term, header.stripe, known, outputs)?;
             xor_into(&mut buffers.symbol, symbol);
             if !is_verified {
