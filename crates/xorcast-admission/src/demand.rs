@@ -1,5 +1,7 @@
 //! The planner's measurements of one segment of one request.
 
+use std::collections::BTreeMap;
+
 use crate::time_budget::get_origin_time_s;
 
 /// What one segment of one request still needs. Functions take slices in the order of `time_left_s`.
@@ -83,6 +85,11 @@ impl Demand {
         }
     }
 
+    /// Returns whether `other` is a segment of the same request with the same deadline.
+    pub fn is_due_with(&self, other: &Self) -> bool {
+        self.request == other.request && self.time_left_s == other.time_left_s
+    }
+
     /// Returns the demand as it is if the bus may use the reserve for a stall of the radio.
     pub fn without_radio_reserve(&self) -> Self {
         Self { time_left_s: self.time_left_s + self.radio_reserve_s, radio_reserve_s: 0.0, ..*self }
@@ -102,4 +109,15 @@ impl Demand {
     pub fn count_transmissions(&self) -> f64 {
         (self.bus_piece_count - self.paired_count).max(0.0) / self.delivery_ratio
     }
+}
+
+/// Returns the demands of each request. Those of a play are not consecutive in `demands`.
+pub fn group_by_request(demands: &[Demand]) -> Vec<Vec<Demand>> {
+    let (mut groups, mut indexes) = (Vec::<Vec<_>>::new(), BTreeMap::new());
+    for demand in demands {
+        let index = *indexes.entry(demand.request).or_insert(groups.len());
+        groups.resize_with(groups.len().max(index + 1), Vec::new);
+        groups[index].push(*demand);
+    }
+    groups
 }

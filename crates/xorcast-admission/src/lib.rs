@@ -25,7 +25,7 @@ mod takeover;
 pub mod time_budget;
 
 pub use arrivals::{ArrivalCounts, ArrivalHistory, ArrivalReport, get_second};
-pub use demand::Demand;
+pub use demand::{Demand, group_by_request};
 pub use envelope::{Envelope, HEADROOM, Scenario};
 pub use feasibility::Limits;
 pub use forecast::{ArrivalForecast, PRICE_MEMORY_S};

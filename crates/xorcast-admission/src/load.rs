@@ -1,5 +1,6 @@
 //! Reduces a cell's schedules in all scenarios to its entry in the ledger.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use xorcast_proto::{CellId, Timestamp};
@@ -82,8 +83,15 @@ impl Envelope {
         let rates =
             loads.map(|cell| ledger.get_load(cell, state.now).scenarios[Scenario::Nominal as usize].summed_rate);
         let rates: Vec<_> = rates.map(|rate| rate as f64 / self.piece_bytes).collect();
-        for parts in demands.chunk_by_mut(|left, right| left.request == right.request) {
-            let rate = parts.iter().map(|part| part.shortfall).sum::<f64>() / parts[0].get_origin_time_s();
+        // Each request's shortfall, and the rate that finishes it.
+        let mut needs = BTreeMap::<_, (f64, f64)>::new();
+        for demand in demands.iter().filter(|demand| demand.shortfall > 0.0) {
+            let (count, rate) = needs.entry(demand.request).or_default();
+            *count += demand.shortfall;
+            *rate = rate.max(*count / demand.get_origin_time_s());
+        }
+        for parts in demands.chunk_by_mut(Demand::is_due_with) {
+            let rate = needs.get(&parts[0].request).map_or(0.0, |&(_, rate)| rate);
             if rate > 0.0 && !rates.is_empty() {
                 let booked_share = rates.iter().map(|other| (other / rate).min(1.0)).sum::<f64>() / rates.len() as f64;
                 // The model takes `count / (1 + count)` as the probability that a cell fetches the clip anyway.

@@ -28,7 +28,7 @@ pub enum ReservationState {
 pub struct SilentWork {
     /// The pieces that each segment lacked at the last report.
     pub deficits: Vec<u32>,
-    /// The time from the phone's return to the deadline.
+    /// The time from the phone's return to the last segment's deadline.
     pub time_left: Duration,
     pub expires_at: Timestamp,
 }

@@ -81,6 +81,8 @@ pub enum Command {
         deadline: Timestamp,
         /// The request's claim on the origin ledger. The admission is refused if the ledger cannot meet it.
         booking: Option<Booking>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        play: Option<AdmittedPlay>,
     },
     /// Closes requests that their phones have ended.
     CloseRequests(Vec<RequestId>),
@@ -301,4 +303,12 @@ pub enum CommandError {
         "clip {clip_id:?} has been published, replaced or taken down meanwhile: its content IDs differ from `expected_version`"
     )]
     UnexpectedContents { clip_id: String },
+}
+
+/// What [`Command::Admit`] records of a play.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AdmittedPlay {
+    pub terms: xorcast_proto::PlayTerms,
+    /// The play continues a download, so its content can be of an earlier version of the clip.
+    pub is_resumed: bool,
 }

@@ -135,14 +135,17 @@ impl Cell {
     }
 
     /// Reserves the time to decode the clip, to decode half of it again after a repair, and to decode the phone's other
-    /// clips that can complete at the same time, and the time for a stall.
+    /// clips that can complete at the same time, and the time for a stall. For a play, its largest segment stands for the clip.
     fn set_request_times(&self, request: &mut Request) {
-        let clip_bytes =
-            u64::from(self.clips[request.clip].source_piece_count) * self.parameters.geometry.piece_bytes();
-        request.decode_time = estimate_decode_time(clip_bytes, self.phones[request.phone].decode_mb_s);
+        let due_together = request.segments.chunk_by(|left, right| left.delay == right.delay);
+        let piece_counts = due_together.map(|segments| segments.iter().map(|segment| segment.source_piece_count).sum());
+        let due_bytes = u64::from(piece_counts.fold(0, u32::max)) * self.parameters.geometry.piece_bytes();
+        request.decode_time = estimate_decode_time(due_bytes, self.phones[request.phone].decode_mb_s);
         let others = self.queue.iter().rev().map(|&slot| &self.requests[slot]);
         let add_overlap = |time: Duration, other: &Request| {
-            time + other.decode_time.min(other.deadline - (request.deadline - time - other.decode_time))
+            time + other
+                .decode_time
+                .min(other.get_deadline(other.segments.len() - 1) - (request.deadline - time - other.decode_time))
         };
         let others = others.filter(|other| other.phone == request.phone && other.clip != request.clip);
         let decode_time = others.fold(request.decode_time.mul_f64(1.5), add_overlap);

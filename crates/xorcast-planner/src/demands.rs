@@ -1,5 +1,7 @@
 //! Measures what each segment of each request still needs, as input to the admission model.
 
+use std::ops::Range;
+
 use rustc_hash::FxHashMap;
 use xorcast_admission::time_budget::get_origin_time_s;
 use xorcast_admission::{Demand, compute_piece_yield};
@@ -51,11 +53,14 @@ impl Cell {
             .for_each(|&slot| requester_counts[self.requests[slot].clip] += usize::from(is_included(slot)));
         // The pieces that each phone's link carries for its earlier requests.
         let mut link_loads: FxHashMap<_, f64> = FxHashMap::default();
-        for &slot in &self.queue {
+        // For each request, the part of the earlier segments' shortfall that the phone fetches itself.
+        let mut fetched_counts = vec![0.0; self.requests.capacity()];
+        for (delivery_deadline, slot, segments) in self.list_deadlines() {
             let (request, clip) = (&self.requests[slot], &self.clips[self.requests[slot].clip]);
             let airtime_price = estimate_price(self, clip, self.requests.len() as f64);
-            let (link, time_left_s) = (self.get_link(request.phone), request.delivery_deadline.seconds_since(start));
-            let (piece_rate, remaining_count) = (self.estimate_piece_rate(request.phone), request.sum_remaining());
+            let (link, time_left_s) = (self.get_link(request.phone), delivery_deadline.seconds_since(start));
+            let piece_rate = self.estimate_piece_rate(request.phone);
+            let remaining_count: f64 = segments.clone().map(|segment| request.estimate_remaining(segment)).sum();
             let link_load = link_loads.entry(request.phone).or_default();
             let free_count = piece_rate * get_origin_time_s(time_left_s) - *link_load;
             let link_share = (free_count / remaining_count.max(1.0)).clamp(0.0, 1.0);
@@ -63,10 +68,8 @@ impl Cell {
             // A phone that never has a bus could not measure its link without an acceptance.
             let is_link_limit_known =
                 link.piece_rate.is_some() || (!is_bus_usable && self.is_on_bus(request) && !request.is_active());
-            // The part of the earlier segments' shortfall that the phone fetches itself.
-            let mut fetched_count = 0.0;
-            for (segment, state) in request.segments.iter().enumerate().filter(|(_, state)| state.reported_deficit > 0)
-            {
+            let states = segments.map(|segment| (segment, &request.segments[segment]));
+            for (segment, state) in states.filter(|(_, state)| state.reported_deficit > 0) {
                 let piece_count = request.estimate_remaining(segment);
                 // An overdue segment keeps its own airtime, so that a large one does not delay the small ones.
                 let airtime_s = piece_count / clock.get_transmission_rate();
@@ -126,14 +129,30 @@ impl Cell {
                 let is_supply_short = f64::from(supply) * direct.delivery_ratio < piece_count * SUPPLY_MARGIN;
                 let direct = Demand { is_supply_short, ..direct };
                 let fetch_time_s = (direct.due_in_s - link.round_trip.as_secs_f64()).max(GRANT_TIME_S / 2.0);
-                let timely_count = (piece_rate * fetch_time_s - fetched_count).max(0.0);
+                let timely_count = (piece_rate * fetch_time_s - fetched_counts[slot]).max(0.0);
                 let demand = self.apply_supply(direct, requester_counts[request.clip], supply.into(), timely_count);
-                fetched_count += demand.piece_count - demand.bus_piece_count;
+                fetched_counts[slot] += demand.piece_count - demand.bus_piece_count;
                 demands.push(demand);
             }
         }
         self.limit_sharing(&mut demands);
         demands
+    }
+
+    /// Lists each request's delivery deadlines with the incomplete segments that have them, earliest first.
+    fn list_deadlines(&self) -> Vec<(Timestamp, RequestSlot, Range<usize>)> {
+        let mut deadlines = Vec::with_capacity(self.queue.len());
+        for &slot in &self.queue {
+            let (request, mut end) = (&self.requests[slot], 0);
+            for segments in request.segments.chunk_by(|left, right| left.delay == right.delay) {
+                end += segments.len();
+                if segments.iter().any(|segment| segment.reported_deficit > 0) {
+                    deadlines.push((request.delivery_deadline + segments[0].delay, slot, end - segments.len()..end));
+                }
+            }
+        }
+        deadlines.sort_by_key(|&(deadline, ..)| deadline);
+        deadlines
     }
 
     /// Returns what remains of the `direct` demand on the origin when the sharers hold `supply` pieces that it lacks.

@@ -217,13 +217,16 @@ impl GrantIssuer {
         if let Some(relay) = self.open.relays.find_free_relay(cell, query) {
             return Some(Fetcher::Relay(relay));
         }
-        let Request { phone, deadline, .. } = cell.requests[part.request];
+        let (phone, deadline) =
+            (cell.requests[part.request].phone, cell.requests[part.request].get_deadline(part.segment));
         if query.allows_phone(cell, phone) {
             return Some(Fetcher::Requester(part.request));
         }
         // The grant counts as the fetcher's own supply, so it must not be due after the fetcher's request.
         let can_fetch = |other: &Request| {
-            other.deadline >= deadline && other.is_reporting(query.now) && query.allows_phone(cell, other.phone)
+            other.get_deadline(part.segment) >= deadline
+                && other.is_reporting(query.now)
+                && query.allows_phone(cell, other.phone)
         };
         iterate_waiting_requests(cell, part).find(|&other| can_fetch(&cell.requests[other])).map(Fetcher::Requester)
     }
@@ -254,7 +257,8 @@ impl GrantIssuer {
         if let Some(own) = request {
             pieces.iter().for_each(|&piece| bits::remove(&mut cell.requests[own].unsent, piece.into()));
         }
-        let Request { id, clip, deadline: request_deadline, .. } = cell.requests[slot];
+        let Request { id, clip, .. } = cell.requests[slot];
+        let request_deadline = cell.requests[slot].get_deadline(work.part.segment);
         // The origin serves each priority in the order of these times.
         let expires_at = due_at.clamp(now + PREEMPTIBLE_LIFETIME / 2, now + PREEMPTIBLE_LIFETIME);
         let (priority, deadline) = match work.class {

@@ -14,30 +14,50 @@ use crate::segments::Part;
 
 pub const MAX_GROUP_SIZE: usize = 6;
 
-pub const SEGMENT_SET_COUNT: usize = 1 << MAX_SEGMENTS;
+/// A [`Member`] has one bit set for each half of the segments, so that the tables of their values stay small.
+const HALF_LENGTH: usize = MAX_SEGMENTS / 2;
+const HALF_SET_COUNT: usize = 1 << HALF_LENGTH;
+/// A request's entries in a table of values: the sets of its first segments, then those of its last ones.
+pub const SEGMENT_SET_COUNT: usize = 2 * HALF_SET_COUNT;
 /// Requests in higher slots are served without XORs.
 const MAX_MEMBER_SLOT: RequestSlot = u16::MAX as usize / SEGMENT_SET_COUNT - 1;
 
-/// A request, and the bit set of its segments that the group may still have pieces of. 0 stands for no member.
+/// A request, and its segments that the group may still have pieces of, as two indexes into a table of values.
+/// The default stands for no member.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Member(u16);
+pub struct Member([u16; 2]);
 
 impl Member {
     /// Returns `request` with its incomplete segments.
     fn new(cell: &Cell, request: RequestSlot) -> Self {
         let segments = cell.requests[request].segments.iter().enumerate();
-        let mask: usize = segments.map(|(index, segment)| usize::from(segment.reported_deficit > 0) << index).sum();
-        Self((Self::get_first_index(request) + mask) as u16)
+        let first_index = Self::get_first_index(request);
+        let mut member = Self([1, 2].map(|half| (first_index + half * HALF_SET_COUNT - 1) as u16));
+        member.retain_segments(segments.map(|(index, segment)| u8::from(segment.reported_deficit > 0) << index).sum());
+        member
     }
 
     #[inline]
     pub fn get_request(self) -> RequestSlot {
-        self.to_index() / SEGMENT_SET_COUNT - 1
+        self.get_row() - 1
+    }
+
+    /// Returns the request's slot plus 1, or 0 for no member.
+    #[inline]
+    fn get_row(self) -> usize {
+        usize::from(self.0[0]) / SEGMENT_SET_COUNT
     }
 
     #[inline]
     pub fn get_segments(self) -> u8 {
-        (self.to_index() % SEGMENT_SET_COUNT) as u8
+        let [first, last] = self.0.map(|index| (usize::from(index) % HALF_SET_COUNT) as u8);
+        first | last << HALF_LENGTH
+    }
+
+    #[inline]
+    fn retain_segments(&mut self, segments: u8) {
+        self.0[0] &= u16::from(segments) | !(HALF_SET_COUNT as u16 - 1);
+        self.0[1] &= u16::from(segments >> HALF_LENGTH) | !(HALF_SET_COUNT as u16 - 1);
     }
 
     pub fn has_segment(self, segment: usize) -> bool {
@@ -49,22 +69,35 @@ impl Member {
         segments.map(move |segment| Part { request: self.get_request(), segment })
     }
 
-    /// Returns the index of a member of `request` without segments.
+    /// Returns the first of the [`SEGMENT_SET_COUNT`] entries of `request` in a table of values.
     pub fn get_first_index(request: RequestSlot) -> usize {
         (request + 1) * SEGMENT_SET_COUNT
     }
 
-    /// Returns whether the member with `index` has one of its request's `target_segments`.
-    #[inline]
-    pub fn is_target(index: usize, target_segments: &[u8]) -> bool {
-        let member = Self(index as u16);
-        index >= SEGMENT_SET_COUNT && target_segments[member.get_request()] & member.get_segments() != 0
+    /// Sets each entry of `request` in `table` to the highest of the `segment_values` in its set.
+    /// The entries of the empty sets stay.
+    pub fn write_values(table: &mut [f32], request: RequestSlot, segment_values: &[f32]) {
+        let halves = table[Self::get_first_index(request)..][..SEGMENT_SET_COUNT].chunks_mut(HALF_SET_COUNT);
+        for (entries, values) in halves.zip(segment_values.chunks(HALF_LENGTH)) {
+            for (bit, value) in values.iter().enumerate() {
+                let (without, with) = entries.split_at_mut(1 << bit);
+                with.iter_mut().zip(without).for_each(|(target, other)| *target = value.max(*other));
+            }
+        }
     }
 
+    /// Returns whether the set at `index` in a table of values has one of its request's `target_segments`.
     #[inline]
-    fn to_index(self) -> usize {
-        self.0.into()
+    pub fn is_target(index: usize, target_segments: &[u8]) -> bool {
+        let segments = (index % HALF_SET_COUNT) << (index / HALF_SET_COUNT % 2 * HALF_LENGTH);
+        index >= SEGMENT_SET_COUNT && target_segments[index / SEGMENT_SET_COUNT - 1] & segments as u8 != 0
     }
+}
+
+/// Unlike [`f32::max`], it is one instruction. No value is NaN.
+#[inline]
+fn select_higher(left: f32, right: f32) -> f32 {
+    if left > right { left } else { right }
 }
 
 /// Two or more requests.
@@ -73,7 +106,7 @@ pub struct Group([Member; MAX_GROUP_SIZE]);
 
 impl Group {
     pub fn members(&self) -> impl Iterator<Item = Member> + Clone {
-        self.0.into_iter().take_while(|member| member.0 != 0)
+        self.0.into_iter().take_while(|member| member.get_row() != 0)
     }
 
     pub fn requests(&self) -> impl Iterator<Item = RequestSlot> + Clone {
@@ -83,22 +116,24 @@ impl Group {
     /// Sums `member_values` over the members, without a branch. Its first element must be 0.
     #[inline]
     pub fn sum_weights(&self, member_values: &[f32]) -> f32 {
-        self.0.iter().map(|member| member_values[member.to_index()]).sum()
+        let values = self.0.iter().map(|member| member.0.map(|index| member_values[usize::from(index)]));
+        values.map(|[first, last]| select_higher(first, last)).sum()
     }
 
     /// Like [`Self::sum_weights`], for two values at once.
     #[inline]
     pub fn sum_pairs(&self, member_values: &[[f32; 2]]) -> [f32; 2] {
-        let values = self.0.iter().map(|member| member_values[member.to_index()]);
-        values.fold([0.0; 2], |sum, pair| [sum[0] + pair[0], sum[1] + pair[1]])
+        let values = self.0.iter().map(|member| member.0.map(|index| member_values[usize::from(index)]));
+        values
+            .fold([0.0; 2], |sum, [first, last]| [0, 1].map(|lane| sum[lane] + select_higher(first[lane], last[lane])))
     }
 
     /// Keeps only `segments` for the members that request `clip`.
     pub fn retain_segments(&mut self, cell: &Cell, clip: ClipSlot, segments: u8) {
         for member in
-            self.0.iter_mut().filter(|member| member.0 != 0 && cell.requests[member.get_request()].clip == clip)
+            self.0.iter_mut().filter(|member| member.get_row() != 0 && cell.requests[member.get_request()].clip == clip)
         {
-            member.0 &= u16::from(segments) | !(SEGMENT_SET_COUNT as u16 - 1);
+            member.retain_segments(segments);
         }
     }
 
@@ -108,7 +143,7 @@ impl Group {
     }
 
     fn is_exhausted(&self) -> bool {
-        self.0.iter().fold(false, |is_any, member| is_any | (member.0 != 0) & (member.get_segments() == 0))
+        self.0.iter().fold(false, |is_any, member| is_any | (member.get_row() != 0) & (member.get_segments() == 0))
     }
 }
 
@@ -194,21 +229,20 @@ impl GroupPool {
 
     /// Removes the groups that have only complete segments of some member, which shortens each ranking.
     fn remove_complete_segments(&mut self, cell: &Cell) {
-        let mut masks = vec![u16::MAX; cell.requests.capacity().min(MAX_MEMBER_SLOT + 1) + 1];
+        let mut masks = vec![u8::MAX; cell.requests.capacity().min(MAX_MEMBER_SLOT + 1) + 1];
         for &slot in cell.queue.iter().filter(|&&slot| slot <= MAX_MEMBER_SLOT) {
-            masks[slot + 1] = Member::new(cell, slot).0;
+            masks[slot + 1] = Member::new(cell, slot).get_segments();
         }
         for (index, group) in self.groups.iter_mut().enumerate() {
-            group.0.iter_mut().for_each(|member| member.0 &= masks[member.to_index() / SEGMENT_SET_COUNT]);
+            group.0.iter_mut().for_each(|member| member.retain_segments(masks[member.get_row()]));
             self.exhausted_indexes.extend(group.is_exhausted().then_some(index));
         }
         self.remove_exhausted();
     }
 
     pub fn remove_request(&mut self, slot: RequestSlot) {
-        let has_request = |group: &Group| {
-            group.0.iter().fold(false, |is_any, member| is_any | (member.to_index() / SEGMENT_SET_COUNT == slot + 1))
-        };
+        let has_request =
+            |group: &Group| group.0.iter().fold(false, |is_any, member| is_any | (member.get_row() == slot + 1));
         self.exhausted_indexes.extend((0..self.groups.len()).filter(|&index| has_request(&self.groups[index])));
         self.remove_exhausted();
     }

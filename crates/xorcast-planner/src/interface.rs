@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use xorcast_admission::{ArrivalHistory, OriginLedger, Scenario};
 use xorcast_proto::{
-    ContentId, CoordinatorMessage, Grant, Hash, Layout, Manifest, PerSegment, PhoneId, PieceIndex, PieceSet,
+    ContentId, CoordinatorMessage, Grant, Hash, Layout, Manifest, PerSegment, PhoneId, PieceIndex, PieceSet, PlayTerms,
     RefusalReason, Rendition, RequestId, Role, Segment, Timestamp,
 };
 
@@ -61,6 +61,10 @@ pub struct RequestSpec {
     /// When the fan must have the clip: the time of the fan's request plus the venue's deadline.
     /// The planner subtracts its own time reserves.
     pub deadline: Timestamp,
+    /// Present for a play, whose first segment has the `deadline`.
+    pub play: Option<PlayTerms>,
+    /// If present, each segment lacks at most this many pieces, because the phone continues a download.
+    pub deficits: Option<PerSegment<u32>>,
     /// If present, the phone holds only these of the pieces in its record.
     pub intact_pieces: Option<PieceSet>,
     /// For a resumed request, the value of [`Activation::has_peering`].
@@ -88,11 +92,18 @@ impl RequestSpec {
             has_playback: manifest.playback.is_some(),
             low_piece_count: None,
             deadline,
+            play: None,
+            deficits: None,
             intact_pieces: None,
             has_peering: false,
             is_retry: false,
             is_released: false,
         }
+    }
+
+    /// Returns the time from `deadline` to that of the last segment.
+    pub fn get_span(&self) -> Duration {
+        self.play.map_or(Duration::ZERO, |play| play.span)
     }
 
     pub fn count_source_pieces(&self) -> u32 {

@@ -115,7 +115,7 @@ impl OpenGrants {
             if grant.work.is_relayed && grant.is_fetched_for(work.part) {
                 grant.pieces.len()
             } else if grant.work.part.segment == work.part.segment
-                && grant.deadline <= request.deadline
+                && grant.deadline <= request.get_deadline(work.part.segment)
                 && grant.is_relaying(cell, request.clip)
             {
                 grant.pieces.iter().filter(|&&piece| bits::contains(&request.unsent, piece.into())).count()

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use xorcast_proto::timing::{MAX_PROGRESS_INTERVAL, MIN_SUSPENSION, PROGRESS_INTERVAL};
 use xorcast_proto::{
-    MAX_SEGMENTS, PerSegment, PhoneId, PieceIndex, PieceSet, Progress, RequestId, TYPICAL_SOURCE_PIECES, Timestamp,
-    VenueParameters, count_code_pieces,
+    MAX_SEGMENTS, PerSegment, PhoneId, PieceIndex, PieceSet, Progress, RequestId, SEGMENT_END_TIMES,
+    TYPICAL_SOURCE_PIECES, Timestamp, VenueParameters, count_code_pieces,
 };
 
 use crate::RequestSpec;
@@ -22,6 +22,8 @@ use crate::schedule::MIN_RELAY_TIME_S;
 
 /// The schedule lets playback start this long after the admission at the latest.
 const STARTUP_TIME: Duration = Duration::from_millis(400);
+/// A play that starts within a segment reads it from the origin. The schedule completes it within this time.
+const MAX_SEEK_TIME: Duration = Duration::from_secs(5);
 /// Weight of the cell's delivery ratio in a receiver's, in transmissions.
 const PRIOR_WEIGHT: f64 = 48.0;
 /// Lower limit on an estimated delivery ratio.
@@ -114,6 +116,10 @@ pub struct SegmentState {
     pub source_piece_count: u32,
     /// When a player needs the segment, after the start of playback. `None` if only the deadline applies.
     pub start_time: Option<Duration>,
+    /// How long after the request's deadline the segment is due. It is 0 except in a play.
+    pub delay: Duration,
+    /// 0 for a segment that ends before the position of a play, and otherwise `source_piece_count`.
+    max_deficit: u32,
     pub reported_deficit: u32,
     /// Pieces that have arrived for open grants.
     pub open_fetch_piece_count: u32,
@@ -140,6 +146,8 @@ pub struct Request {
     pub id: RequestId,
     pub phone: PhoneSlot,
     pub clip: ClipSlot,
+    pub is_play: bool,
+    /// Each segment adds its [`SegmentState::delay`] to this and to `delivery_deadline`.
     pub deadline: Timestamp,
     pub delivery_deadline: Timestamp,
     /// The part of the time after `delivery_deadline` that is kept for stalls.
@@ -210,13 +218,24 @@ impl Request {
         let mut unsent = bits::create_full(count_code_pieces(clip.source_piece_count) as usize);
         held_pieces.iter().for_each(|&piece| bits::remove(&mut unsent, piece.into()));
         let is_timed = spec.has_playback || clip.source_piece_count <= MAX_SMALL_FILE_PIECES;
+        let delays = spec.play.map(|play| play.list_segment_delays(&spec.segments));
+        let position = spec.play.map_or(Duration::ZERO, |play| play.position);
         let build_segment = |(index, segment): (usize, &xorcast_proto::Segment)| {
             let mask = clip.segments.get_mask(index);
             let held_count = bits::count_common(mask, mask) - bits::count_common(mask, &unsent);
+            let delay = delays.as_ref().map_or(Some(Duration::ZERO), |delays| delays[index]);
+            let max_deficit = delay.map_or(0, |_| segment.source_piece_count);
+            let known_deficit = spec.deficits.as_ref().and_then(|deficits| deficits.get(index).copied());
+            let start_time = segment.start_time.checked_sub(position).unwrap_or_else(|| {
+                let next = spec.segments.get(index + 1);
+                next.map_or(MAX_SEEK_TIME, |next| next.start_time.saturating_sub(position).min(MAX_SEEK_TIME))
+            });
             SegmentState {
                 source_piece_count: segment.source_piece_count,
-                start_time: is_timed.then_some(segment.start_time),
-                reported_deficit: segment.source_piece_count.saturating_sub(held_count),
+                start_time: is_timed.then_some(start_time),
+                delay: delay.unwrap_or_default(),
+                max_deficit,
+                reported_deficit: max_deficit.saturating_sub(held_count).min(known_deficit.unwrap_or(u32::MAX)),
                 open_fetch_piece_count: 0,
                 is_supply_short: false,
                 peak_exposed_count: 0.0,
@@ -230,6 +249,7 @@ impl Request {
             id: spec.id,
             phone,
             clip: clip_slot,
+            is_play: spec.play.is_some(),
             deadline: spec.deadline,
             delivery_deadline: spec.deadline,
             stall_reserve: Duration::ZERO,
@@ -272,9 +292,25 @@ impl Request {
         }
     }
 
-    /// Returns the segments that can wait for an XOR partner: the last one, or all without playback times.
+    /// Returns the segments that can wait for an XOR partner: the last one and those after [`SEGMENT_END_TIMES`], or all
+    /// without playback times. A pair needs one deadline for each request, so a play has none.
     pub fn get_pairable_segments(&self) -> Range<usize> {
-        usize::from(self.is_timed()) * (self.segments.len() - 1)..self.segments.len()
+        let first_index = (self.segments.len() - 1).min(SEGMENT_END_TIMES.len());
+        usize::from(self.is_timed()) * first_index..usize::from(!self.is_play) * self.segments.len()
+    }
+
+    pub fn get_deadline(&self, segment: usize) -> Timestamp {
+        self.deadline + self.segments[segment].delay
+    }
+
+    /// Returns the delay of the first incomplete segment, or else that of the last one.
+    pub fn get_next_delay(&self) -> Duration {
+        let incomplete = self.segments.iter().find(|segment| segment.reported_deficit > 0);
+        incomplete.or(self.segments.last()).map_or(Duration::ZERO, |segment| segment.delay)
+    }
+
+    pub fn get_next_deadline(&self) -> Timestamp {
+        self.deadline + self.get_next_delay()
     }
 
     /// Returns whether the planner aims at the playback times of the segments.
@@ -417,7 +453,7 @@ impl Request {
         self.report_interval = (now - self.reported_at).clamp(PROGRESS_INTERVAL, MAX_PROGRESS_INTERVAL);
         self.reported_at = now;
         for (segment, report) in self.segments.iter_mut().zip(&progress.segments) {
-            segment.reported_deficit = report.deficit.min(segment.source_piece_count);
+            segment.reported_deficit = report.deficit.min(segment.max_deficit);
             segment.open_fetch_piece_count = report.open_fetch_piece_count;
         }
 
@@ -470,10 +506,10 @@ impl Request {
         let can_replace = is_airtime_scarce && clip.can_replace_losses(clip.requesters.len());
         for (index, segment) in self.segments.iter_mut().enumerate() {
             let mask = clip.segments.get_mask(index);
-            let due_at = segment.start_time.map_or(self.deadline, |time| self.playback_start + time);
+            let due_at = segment.start_time.map_or(self.deadline + segment.delay, |time| self.playback_start + time);
             let count_new = || bits::count_common_within(&self.unsent, &bits::create_full(clip.bus_piece_count), mask);
             segment.are_losses_repeated = !can_replace
-                || self.delivery_deadline.min(due_at).seconds_since(now) < MIN_RELAY_TIME_S
+                || (self.delivery_deadline + segment.delay).min(due_at).seconds_since(now) < MIN_RELAY_TIME_S
                 || f64::from(count_new()) < segment.count_distinct_remaining();
             if segment.are_losses_repeated {
                 bits::unite(&mut self.unsent, mask);

@@ -23,7 +23,7 @@
 use std::time::Duration;
 
 use xorcast_admission::time_budget::{FAULT_GAP_S, get_usable_time_s};
-use xorcast_admission::{Conditions, Demand, Envelope, FlowMaxima, Scenario, Work, compute_schedule};
+use xorcast_admission::{Conditions, Demand, Envelope, FlowMaxima, Scenario, Work, compute_schedule, group_by_request};
 
 use crate::bus_clock::{BusClock, ROUND_DURATION};
 use crate::cell::Cell;
@@ -242,9 +242,10 @@ fn count_deliverable_overflow((work, demand): (&Work, &Demand)) -> f64 {
 
 /// Lists a small grant for each request whose link is unknown, and which may need it. Its pieces are due last.
 fn list_probes(demands: &[Demand], is_bus_loaded: bool) -> impl Iterator<Item = OriginWork> {
-    demands.chunk_by(|left, right| left.request == right.request).filter_map(move |parts| {
-        let last =
-            parts.last().filter(|last| !last.is_link_measured && last.is_reachable && last.link_deficit > 0.0)?;
+    let is_unmeasured = |demand: &&Demand| !demand.is_link_measured;
+    let demands = Vec::from_iter(demands.iter().filter(is_unmeasured).copied());
+    group_by_request(&demands).into_iter().filter_map(move |parts| {
+        let last = parts.last().filter(|last| last.is_reachable && last.link_deficit > 0.0)?;
         let is_needed = is_bus_loaded || parts.iter().any(|part| part.shortfall_after_loss > 0.0);
         (is_needed && last.piece_count >= MIN_GRANT_PIECES).then_some(OriginWork {
             part: last.into(),

@@ -37,7 +37,7 @@ impl SilentRequest {
 pub fn describe_silent_work(cell: &Cell, request: &Request) -> SilentWork {
     SilentWork {
         deficits: request.segments.iter().map(|segment| segment.reported_deficit).collect(),
-        time_left: request.deadline - (request.reported_at + cell.get_max_silence()),
+        time_left: request.get_deadline(request.segments.len() - 1) - (request.reported_at + cell.get_max_silence()),
         expires_at: request.reported_at + MAX_BRIEF_SUSPENSION,
     }
 }

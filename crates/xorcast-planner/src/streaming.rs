@@ -4,6 +4,7 @@
 //! only for a moment, and turns the original down. A slow one accepts it without playback times.
 
 use xorcast_admission::Demand;
+use xorcast_proto::SEGMENT_END_TIMES;
 
 use crate::bus_clock::BusClock;
 use crate::cell::Cell;
@@ -36,7 +37,8 @@ pub fn can_stream(cell: &Cell, clock: &BusClock, demands: &[Demand], slot: Reque
     } else {
         PLAYBACK_DELAY_SHARE
     };
-    let tolerance_s = delay_share * (1.0 + last_start_time.as_secs_f64());
+    let tolerance_s =
+        delay_share * (1.0 + last_start_time.min(SEGMENT_END_TIMES[SEGMENT_END_TIMES.len() - 1]).as_secs_f64());
     let mut demands = sort_by_due_time(demands);
     demands.retain(|demand| cell.requests[demand.request].is_timed());
     let position = demands.iter().position(|demand| demand.request == slot).expect("the request lacks pieces");

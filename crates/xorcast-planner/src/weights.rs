@@ -73,7 +73,7 @@ pub struct Weights {
     paces: Vec<Pace>,
     /// Negative infinity for a segment that needs nothing.
     values: Vec<f32>,
-    /// For each [`Member`], the highest value among its segments.
+    /// For each set of segments of a [`Member`], their highest value.
     member_values: Vec<f32>,
     is_paced: bool,
 }
@@ -199,7 +199,6 @@ impl Weights {
     }
 
     pub fn update_values(&mut self, request: RequestSlot) {
-        let member_values = &mut self.member_values[Member::get_first_index(request)..][..SEGMENT_SET_COUNT];
         for segment in 0..MAX_SEGMENTS {
             let index = Part { request, segment }.to_index();
             let pace = &self.paces[index];
@@ -211,8 +210,7 @@ impl Weights {
                 pace.price
             };
             self.values[index] = value;
-            let (without, with) = member_values.split_at_mut(1 << segment);
-            with.iter_mut().zip(without).for_each(|(target, other)| *target = value.max(*other));
         }
+        Member::write_values(&mut self.member_values, request, &self.values[request * MAX_SEGMENTS..][..MAX_SEGMENTS]);
     }
 }

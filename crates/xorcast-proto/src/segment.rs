@@ -13,11 +13,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Geometry, PieceIndex};
 
-pub const MAX_SEGMENTS: usize = 5;
+pub const MAX_SEGMENTS: usize = 8;
 /// Limit on the length of [`Playback::extents`].
 pub const MAX_EXTENTS: usize = 256;
 /// The playback time that each segment but the last completes (journal/segments.md).
-pub const SEGMENT_END_TIMES: [Duration; MAX_SEGMENTS - 1] = [
+pub const SEGMENT_END_TIMES: [Duration; 4] = [
     Duration::from_millis(1100),
     Duration::from_millis(3200),
     Duration::from_millis(8000),

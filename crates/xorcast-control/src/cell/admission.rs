@@ -7,16 +7,17 @@
 
 use std::time::Duration;
 
+use xorcast_coding::hash_encoding;
 use xorcast_planner::{Activation, PlacementView, Refusal, RequestSpec};
 use xorcast_proto::timing::{COMMIT_TIMEOUT, PROGRESS_INTERVAL};
 use xorcast_proto::{
     Acceptance, Accepted, CoordinatorMessage, Epoch, IntactPieces, MAX_CLIP_ID_BYTES, MAX_OPEN_REQUESTS_PER_PHONE,
-    RefusalReason, Rendition, RequestId,
+    PlayRequest, RefusalReason, Rendition, RequestId,
 };
 
 use super::context::{Context, TICK_INTERVAL};
 use super::requests::{ActiveRequest, OpenRequests, PendingRequest, Proposal, build_request_spec, get_request_range};
-use crate::{ClipVersion, Command, Output, Phase, ReplicaInput, Response};
+use crate::{AdmittedPlay, ClipVersion, Command, Output, Phase, ReplicaInput, Response};
 
 /// An admission is proposed again after this long without a response, because the leader may have changed.
 const PROPOSAL_RETRY_INTERVAL: Duration = Duration::from_millis(300);
@@ -39,6 +40,7 @@ impl OpenRequests {
         (clip_id, allows_low_rendition): (String, bool),
         age: Duration,
         intact_pieces: Option<Box<IntactPieces>>,
+        play: Option<Box<PlayRequest>>,
     ) {
         if let Some(ActiveRequest { accepted, .. }) = self.active_requests.get(&id) {
             let assumed_count = accepted.manifest.payload.source_piece_count.saturating_sub(accepted.admitted_deficit);
@@ -81,6 +83,7 @@ impl OpenRequests {
             allows_low_rendition,
             is_retry,
             intact_pieces,
+            play,
             requested_at,
             acknowledge_at,
             proposal: None,
@@ -102,7 +105,7 @@ impl OpenRequests {
         let booked = context.state.list_reservations(context.now, context.shared.cell);
         let specs = booked
             .filter(|(id, ..)| is_held(id))
-            .map(|(id, version, deadline, _)| build_request_spec(id, version, deadline));
+            .map(|(id, version, deadline, play, _)| build_request_spec(id, version, deadline, play));
         self.planner.release_repeated_requests(context.now, context.state, specs.collect());
     }
 
@@ -118,6 +121,13 @@ impl OpenRequests {
         let Some(request) = self.pending_requests.get(&id).filter(|request| request.proposal.is_none()) else { return };
         let state = context.state;
         let version = state.get_current_version(&request.clip_id).filter(|_| state.get_phase() != Phase::Closed);
+        if let Some(resumed) = request.get_resumed_play() {
+            let has_encoding = |old: &&ClipVersion| hash_encoding(&old.manifest.payload) == resumed.encoding_hash;
+            return match state.get_version(resumed.content).filter(has_encoding) {
+                Some(old) => self.admit_version(context, id, Some(old.clone())),
+                None => self.refuse_with_jitter(context, id, RefusalReason::UnknownClip),
+            };
+        }
         // Pricing an original costs most of an admission's CPU time, and heavy shedding would refuse it anyway.
         let shed_share = context.shared.load_control.shed_share;
         let skips_original = shed_share > 0.0 && context.shared.random.f64() < shed_share.powi(3);
@@ -135,15 +145,19 @@ impl OpenRequests {
                 low_piece_count: low_rendition.map(|low| low.manifest.payload.source_piece_count),
                 intact_pieces: intact.map(|intact| intact.pieces.clone()),
                 is_retry: request.is_retry,
-                ..build_request_spec(id, version, deadline)
+                deficits: request.get_resumed_play().map(|resumed| resumed.deficits.clone()),
+                ..build_request_spec(id, version, deadline, request.build_play_terms(version))
             }
         });
+        let is_resumed = request.get_resumed_play().is_some();
+        let play = spec.as_ref().and_then(|spec| Some(AdmittedPlay { terms: spec.play?, is_resumed }));
         let booking = match spec.map_or(Ok(None), |spec| self.planner.admit_request(context.now, context.state, spec)) {
             Ok(booking) => booking,
             Err(refusal) => return self.downgrade_or_refuse(context, id, version, refusal),
         };
         let content = version.as_ref().map(|version| version.content);
-        let command = Command::Admit { request: id, clip_id: request.clip_id.clone(), content, deadline, booking };
+        let command =
+            Command::Admit { request: id, clip_id: request.clip_id.clone(), content, deadline, booking, play };
         let serial = context.allocate_proposal_serial();
         context.propose_command(serial, command.clone());
         request.proposal = Some(Proposal { serial, command, retry_at: context.now + PROPOSAL_RETRY_INTERVAL, version });
@@ -183,10 +197,10 @@ impl OpenRequests {
             content: version.content,
             version: version.version,
             rendition: version.rendition,
-            encoding_hash: xorcast_coding::hash_encoding(&version.manifest.payload),
+            encoding_hash: hash_encoding(&version.manifest.payload),
             deadline: request.requested_at + config.parameters.get_deadline(),
             has_peering,
-            play: None,
+            play: request.build_play_terms(&version),
         });
         // A retirement of keys can have replaced the signature since the proposal.
         let stored_manifest = context.state.get_version(version.content).map(|stored| stored.manifest.clone());
@@ -231,7 +245,10 @@ impl OpenRequests {
         id: RequestId,
         version: &ClipVersion,
     ) -> Option<&'a ClipVersion> {
-        let is_allowed = self.pending_requests[&id].allows_low_rendition && version.rendition == Rendition::Original;
+        let request = &self.pending_requests[&id];
+        let is_allowed = request.allows_low_rendition
+            && request.get_resumed_play().is_none()
+            && version.rendition == Rendition::Original;
         context.state.get_low_rendition(version.content).filter(|_| is_allowed)
     }
 

@@ -27,18 +27,20 @@ pub(super) fn correct_deadline(
     acceptance: Signed<Acceptance>,
     time_left: Duration,
 ) -> Signed<Acceptance> {
-    let config = &context.shared.config;
-    let is_too_late = (acceptance.payload.deadline - context.now).saturating_sub(time_left) > MAX_DEADLINE_ERROR;
+    let (config, span) = (&context.shared.config, acceptance.payload.get_span());
+    let last_deadline = acceptance.payload.get_last_deadline();
+    let is_too_late = (last_deadline - context.now).saturating_sub(time_left) > MAX_DEADLINE_ERROR;
     let is_too_early = !time_left.is_zero()
-        && time_left <= config.parameters.get_deadline() + ACCEPTANCE_GRACE_PERIOD
-        && context.shared.started_at + time_left - acceptance.payload.deadline > MAX_DEADLINE_ERROR;
+        && time_left.saturating_sub(span) <= config.parameters.get_deadline() + ACCEPTANCE_GRACE_PERIOD
+        && context.shared.started_at + time_left - last_deadline > MAX_DEADLINE_ERROR;
     if !(is_too_late || is_too_early)
         || acceptance.payload.request.phone != phone
         || config.verifying_key.verify(&acceptance).is_err()
     {
         return acceptance;
     }
-    let corrected = config.signing_key.sign(Acceptance { deadline: context.now + time_left, ..acceptance.payload });
+    let corrected =
+        config.signing_key.sign(Acceptance { deadline: context.now + time_left - span, ..acceptance.payload });
     context.send_message(phone, CoordinatorMessage::Rescheduled(Box::new(corrected.clone())));
     corrected
 }
@@ -47,7 +49,7 @@ pub(super) fn correct_deadline(
 /// Returns `None` if `acceptance` is still valid, or if the cluster has not issued it.
 pub(super) fn renew_acceptance(context: &mut Context, acceptance: &Signed<Acceptance>) -> Option<Signed<Acceptance>> {
     let (config, deadline) = (&context.shared.config, acceptance.payload.deadline);
-    let is_expired = context.now > deadline + ACCEPTANCE_GRACE_PERIOD;
+    let is_expired = context.now > acceptance.payload.get_last_deadline() + ACCEPTANCE_GRACE_PERIOD;
     let is_outdated = match config.verifying_key.verify(acceptance) {
         Ok(_) => is_expired,
         Err(_) if !config.retired_keys.iter().any(|key| key.verify(acceptance).is_ok()) => false,
@@ -63,7 +65,7 @@ pub(super) fn renew_acceptance(context: &mut Context, acceptance: &Signed<Accept
     }
     // A later deadline is that of a postponed request, or forged.
     let min_deadline = context.now + config.parameters.get_deadline();
-    let deadline = deadline.clamp(min_deadline, min_deadline + ACCEPTANCE_GRACE_PERIOD);
+    let deadline = deadline.clamp(min_deadline - acceptance.payload.get_span(), min_deadline + ACCEPTANCE_GRACE_PERIOD);
     let renewed = config.signing_key.sign(Acceptance { deadline, ..acceptance.payload });
     context.send_message(renewed.payload.request.phone, CoordinatorMessage::Rescheduled(Box::new(renewed.clone())));
     Some(renewed)

@@ -34,7 +34,7 @@ impl RequestReopener {
         if !context.state.is_request_resumable(acceptance.request) {
             self.first_report_times.entry(acceptance.request).or_insert(now);
         }
-        if now > acceptance.deadline {
+        if now > acceptance.get_last_deadline() {
             let lowest = self.deficits.entry(acceptance.request).or_insert((u32::MAX, now));
             *lowest = (progress.sum_deficits(), now).min(*lowest);
         }
@@ -54,7 +54,7 @@ impl RequestReopener {
         let needs_renewal = |id| context.state.get_request_deadline(id).is_none_or(|time| now - time >= RENEWAL_AGE);
         let acceptances = requests.active_requests.values().map(|request| &request.accepted.acceptance.payload);
         let requests: Vec<_> = acceptances
-            .filter(|acceptance| now <= acceptance.deadline || is_advancing(acceptance.request))
+            .filter(|acceptance| now <= acceptance.get_last_deadline() || is_advancing(acceptance.request))
             .filter(|acceptance| needs_renewal(acceptance.request))
             .filter(|acceptance| is_recorded(acceptance.request) || is_reporting(acceptance.request))
             .map(|acceptance| (acceptance.request, acceptance.content))

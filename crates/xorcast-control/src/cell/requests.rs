@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use xorcast_planner::{Planner, RequestSpec};
-use xorcast_proto::{Accepted, IntactPieces, PhoneId, RequestId, RequestSerial, Timestamp};
+use xorcast_proto::{Accepted, IntactPieces, PhoneId, PlayRequest, PlayTerms, RequestId, RequestSerial, Timestamp};
 
 use super::closes::CloseQueue;
 use super::context::Context;
@@ -24,12 +24,23 @@ pub(super) struct PendingRequest {
     pub(super) allows_low_rendition: bool,
     pub(super) is_retry: bool,
     pub(super) intact_pieces: Option<Box<IntactPieces>>,
+    pub(super) play: Option<Box<PlayRequest>>,
     /// The time of the fan's request.
     pub(super) requested_at: Timestamp,
     /// When to show the phone that the planner is running, so that a slow commit causes no takeover.
     pub(super) acknowledge_at: Timestamp,
     /// `None` during the warm-up.
     pub(super) proposal: Option<Proposal>,
+}
+
+impl PendingRequest {
+    pub(super) fn get_resumed_play(&self) -> Option<&xorcast_proto::ResumedPlay> {
+        self.play.as_ref()?.resumed.as_ref()
+    }
+
+    pub(super) fn build_play_terms(&self, version: &ClipVersion) -> Option<PlayTerms> {
+        self.play.as_ref().map(|play| PlayTerms::new(&version.manifest.payload.list_segments(), play.position))
+    }
 }
 
 pub(super) struct Proposal {
@@ -40,10 +51,15 @@ pub(super) struct Proposal {
     pub(super) version: Option<ClipVersion>,
 }
 
-pub(super) fn build_request_spec(id: RequestId, version: &ClipVersion, deadline: Timestamp) -> RequestSpec {
+pub(super) fn build_request_spec(
+    id: RequestId,
+    version: &ClipVersion,
+    deadline: Timestamp,
+    play: Option<PlayTerms>,
+) -> RequestSpec {
     let manifest = &version.manifest.payload;
     let spec = RequestSpec::new(id, version.content, xorcast_coding::hash_encoding(manifest), manifest, deadline);
-    RequestSpec { rendition: version.rendition, ..spec }
+    RequestSpec { rendition: version.rendition, play, ..spec }
 }
 
 pub(super) struct ActiveRequest {
@@ -116,7 +132,7 @@ impl OpenRequests {
         self.retries.remove_expired(now);
         self.resumption_counts.retain(|_, count| now <= count.expires_at);
         let is_abandoned = |_: &RequestId, request: &mut ActiveRequest| {
-            let deadline = request.accepted.acceptance.payload.deadline;
+            let deadline = request.accepted.acceptance.payload.get_last_deadline();
             now > (request.last_progress_at + PROGRESS_TIMEOUT).clamp(deadline, deadline + ACCEPTANCE_GRACE_PERIOD)
         };
         // The leader expires these requests, so that the state remembers that they can still be resumed.

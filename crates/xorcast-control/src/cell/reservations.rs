@@ -51,14 +51,16 @@ impl ReservationRecorder {
         }
         (self.estimate_count, self.next_estimate_at) = (self.estimate_count + 1, context.now + SECOND_ESTIMATE_DELAY);
         let mut inherited = Vec::new();
-        for (id, version, deadline, reservation) in context.state.list_reservations(context.now, context.shared.cell) {
+        for (id, version, deadline, play, reservation) in
+            context.state.list_reservations(context.now, context.shared.cell)
+        {
             // The predecessor can have failed before it committed the release.
             let has_departed =
                 reservation.state == ReservationState::Active && context.shared.departed_phones.contains_key(&id.phone);
             if has_departed || has_answered(id.phone) {
                 self.departures.entry(id).or_insert(Departure { heard_at: reservation.heard_at, release_at: None });
             } else {
-                inherited.push((build_request_spec(id, version, deadline), reservation));
+                inherited.push((build_request_spec(id, version, deadline, play), reservation));
             }
         }
         planner.reserve_unresumed_requests(context.now, context.state, inherited);

@@ -88,8 +88,11 @@ impl OpenRequests {
         let acceptance = &mut self.active_requests.get_mut(&id).expect("the request is active").accepted.acceptance;
         let has_peering = acceptance.payload.has_peering;
         let is_released = context.state.get_reservation(id).is_some_and(|known| known.is_released(context.now));
-        let spec =
-            RequestSpec { has_peering, is_released, ..build_request_spec(id, version, acceptance.payload.deadline) };
+        let spec = RequestSpec {
+            has_peering,
+            is_released,
+            ..build_request_spec(id, version, acceptance.payload.deadline, acceptance.payload.play)
+        };
         // The phone subtracts a postponement from its stalls only when it receives the `Rescheduled`.
         let postponed_ms = u32::try_from((spec.deadline - presented_deadline).as_millis()).unwrap_or(u32::MAX);
         let progress = &Progress { stalled_ms: progress.stalled_ms.saturating_sub(postponed_ms), ..progress.clone() };
@@ -98,7 +101,8 @@ impl OpenRequests {
             let resumptions = self.resumption_counts.entry(id).or_default();
             resumptions.count += u32::from(has_new_allowance);
             resumptions.postponement_count += u32::from(deadline != acceptance.payload.deadline);
-            resumptions.expires_at = resumptions.expires_at.max(deadline + ACCEPTANCE_GRACE_PERIOD);
+            resumptions.expires_at =
+                resumptions.expires_at.max(deadline + acceptance.payload.get_span() + ACCEPTANCE_GRACE_PERIOD);
         }
         if deadline != presented_deadline || has_previous_key {
             *acceptance = context.shared.config.signing_key.sign(Acceptance { deadline, ..acceptance.payload });
@@ -110,7 +114,7 @@ impl OpenRequests {
     fn authorize_resumption(&self, context: &Context, acceptance: &Signed<Acceptance>) -> bool {
         let id = acceptance.payload.request;
         let other_requests = self.active_requests.range(get_request_range(id.phone)).filter(|(other, _)| **other != id);
-        context.now <= acceptance.payload.deadline + ACCEPTANCE_GRACE_PERIOD
+        context.now <= acceptance.payload.get_last_deadline() + ACCEPTANCE_GRACE_PERIOD
             && other_requests.count() < MAX_OPEN_REQUESTS_PER_PHONE
             && context.shared.config.verifying_key.verify(acceptance).is_ok()
     }

@@ -36,8 +36,9 @@ impl VenueState {
     }
 
     pub(super) fn expire_requests(&mut self, deadline_before: Timestamp) {
-        let requests =
-            Vec::from_iter(self.open_requests.extract_if(.., |_, request| request.deadline < deadline_before));
+        let requests = Vec::from_iter(
+            self.open_requests.extract_if(.., |_, request| request.get_last_deadline() < deadline_before),
+        );
         for (id, request) in requests {
             let Some((content, encoding_hash)) = self.identify_file(request.content) else { continue };
             self.expired_requests.insert(id, ExpiredRequest { content, encoding_hash, deadline: request.deadline });

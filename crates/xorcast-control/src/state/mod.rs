@@ -30,6 +30,7 @@ mod withdrawals;
 mod write_revisions;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 pub use allocation::AllocationJob;
 use allocation::CommittedAllocation;
@@ -50,9 +51,11 @@ use totals::RequestTotals;
 use write_revisions::WriteRevisions;
 use xorcast_admission::{ArrivalHistory, Booking, OriginLedger, Reservation};
 use xorcast_planner::{PlacementRecord, PlacementView};
-use xorcast_proto::{CellId, ContentId, Layout, PhoneId, RefusalReason, RequestId, Timestamp};
+use xorcast_proto::{CellId, ContentId, Layout, PhoneId, PlayTerms, RefusalReason, RequestId, Timestamp};
 
-use crate::{Command, CommandError, CommandLevel, MAX_CLIP_COUNT, OriginHealth, Phase, Response, StoredConfig};
+use crate::{
+    AdmittedPlay, Command, CommandError, CommandLevel, MAX_CLIP_COUNT, OriginHealth, Phase, Response, StoredConfig,
+};
 
 /// A planner that has missed more placement reports than this rereads the records of all its phones.
 const CHANGED_PHONES_CAPACITY: usize = 4096;
@@ -62,6 +65,18 @@ struct OpenRequest {
     content: ContentId,
     deadline: Timestamp,
     booking: Option<Booking>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    play: Option<PlayTerms>,
+}
+
+impl OpenRequest {
+    fn get_span(&self) -> Duration {
+        self.play.map_or(Duration::ZERO, |play| play.span)
+    }
+
+    fn get_last_deadline(&self) -> Timestamp {
+        self.deadline + self.get_span()
+    }
 }
 
 /// The replicated state. A clone takes milliseconds, so a driver clones it and serializes the clone without a lock.
@@ -192,8 +207,8 @@ impl VenueState {
                 self.record_changed_phone(phone);
             }
             Command::WithdrawPieces { phone, ref lengths, .. } => self.withdraw_pieces(phone, lengths)?,
-            Command::Admit { request, ref clip_id, content, deadline, booking } => {
-                return Ok(self.admit_request(request, clip_id, content, deadline, booking));
+            Command::Admit { request, ref clip_id, content, deadline, booking, play } => {
+                return Ok(self.admit_request(request, clip_id, content, deadline, booking, play));
             }
             Command::SetOriginHealth(ref origins) => self.origin_health.clone_from(origins),
             Command::RecordLoad(load) => self.origin_ledger.record_load(load),
@@ -267,6 +282,7 @@ impl VenueState {
         content: Option<ContentId>,
         deadline: Timestamp,
         booking: Option<Booking>,
+        play: Option<AdmittedPlay>,
     ) -> Response {
         match self.get_current_version(clip_id) {
             _ if self.operations.is_restore_unconfirmed => Response::Refused(RefusalReason::Unavailable),
@@ -277,10 +293,17 @@ impl VenueState {
             Some(current) => {
                 let low_content = self.get_low_rendition(current.content).map(|low| low.content);
                 let is_current = |&content: &ContentId| content == current.content || Some(content) == low_content;
-                let Some(content) = content.filter(is_current) else {
-                    return Response::VersionChanged(current.clone());
+                let content = match (content, play) {
+                    (Some(content), _) if is_current(&content) => content,
+                    (Some(content), Some(AdmittedPlay { is_resumed: true, .. })) => {
+                        if self.catalog.versions.get(&content).is_none_or(|entry| *entry.clip_id != *clip_id) {
+                            return Response::Refused(RefusalReason::UnknownClip);
+                        }
+                        content
+                    }
+                    _ => return Response::VersionChanged(current.clone()),
                 };
-                let request = OpenRequest { content, deadline, booking };
+                let request = OpenRequest { content, deadline, booking, play: play.map(|play| play.terms) };
                 // A repeated proposal books nothing further.
                 let is_repeated = self.open_requests.get(&id) == Some(&request);
                 if !is_repeated && booking.is_some_and(|booking| !self.origin_ledger.try_book(booking)) {
@@ -344,8 +367,9 @@ impl VenueState {
             .is_some_and(|(id, _)| id.phone == phone)
     }
 
+    /// A play counts with its last deadline.
     pub fn get_earliest_deadline(&self) -> Option<Timestamp> {
-        self.open_requests.values().map(|request| request.deadline).min()
+        self.open_requests.values().map(OpenRequest::get_last_deadline).min()
     }
 }
 

@@ -12,7 +12,7 @@ const MAX_REOPENING_DURATION: Duration = Duration::from_secs(600);
 
 impl VenueState {
     pub(crate) fn get_request_deadline(&self, id: RequestId) -> Option<Timestamp> {
-        self.open_requests.get(&id).map(|request| request.deadline)
+        self.open_requests.get(&id).map(OpenRequest::get_last_deadline)
     }
 
     /// Returns whether the request has been admitted, and its phone has not closed it.
@@ -25,8 +25,13 @@ impl VenueState {
             return;
         }
         for &(id, content) in requests.iter().filter(|(_, content)| self.catalog.versions.contains_key(content)) {
-            let request = self.open_requests.entry(id).or_insert(OpenRequest { content, deadline: now, booking: None });
-            request.deadline = request.deadline.max(now);
+            let request = self.open_requests.entry(id).or_insert(OpenRequest {
+                content,
+                deadline: now,
+                booking: None,
+                play: None,
+            });
+            request.deadline = request.deadline.max(now - request.get_span());
         }
     }
 }

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use xorcast_admission::{Reservation, ReservationState};
 use xorcast_planner::MAX_BRIEF_SUSPENSION;
-use xorcast_proto::{CellId, RequestId, Timestamp};
+use xorcast_proto::{CellId, PlayTerms, RequestId, Timestamp};
 
 use super::VenueState;
 use crate::ClipVersion;
@@ -23,14 +23,15 @@ impl VenueState {
         &self,
         now: Timestamp,
         cell: CellId,
-    ) -> impl Iterator<Item = (RequestId, &ClipVersion, Timestamp, Reservation)> {
-        let open = self.open_requests.iter().map(|(&id, request)| (id, request.content, request.deadline));
+    ) -> impl Iterator<Item = (RequestId, &ClipVersion, Timestamp, Option<PlayTerms>, Reservation)> {
+        let open =
+            self.open_requests.iter().map(|(&id, request)| (id, request.content, request.deadline, request.play));
         let expired_ids = self.reservations.keys().filter(|id| !self.open_requests.contains_key(id));
-        let expired =
-            expired_ids.filter_map(|id| self.expired_requests.get(id).map(|old| (*id, old.content, old.deadline)));
-        open.chain(expired).filter_map(move |(id, content, deadline)| {
+        let expired = expired_ids
+            .filter_map(|id| self.expired_requests.get(id).map(|old| (*id, old.content, old.deadline, None)));
+        open.chain(expired).filter_map(move |(id, content, deadline, play)| {
             let reservation = self.get_reservation(id).filter(|known| known.cell == cell && !known.is_released(now))?;
-            Some((id, self.get_version(content)?, deadline, reservation.into_owned()))
+            Some((id, self.get_version(content)?, deadline, play, reservation.into_owned()))
         })
     }
 

@@ -113,8 +113,14 @@ fn low_rendition_is_allocated_admitted_and_retired_with_its_version() {
     assert_eq!(state.get_allocation().clips.len(), 2);
 
     let request = RequestId { phone: PhoneId(1), serial: RequestSerial(1) };
-    let admit =
-        Command::Admit { request, clip_id: "a".into(), content: Some(low), deadline: Timestamp(1), booking: None };
+    let admit = Command::Admit {
+        request,
+        clip_id: "a".into(),
+        content: Some(low),
+        deadline: Timestamp(1),
+        booking: None,
+        play: None,
+    };
     assert_eq!(state.apply(&admit), Response::Admitted);
     state.apply(&Command::CloseRequests(vec![request]));
     state.apply(&Command::Publish(vec![create_publication("a", 3, None)]));

@@ -34,6 +34,7 @@ fn book_origin(cluster: &mut Cluster, cell: u32) -> Response {
         content: Some(ContentId(0)),
         deadline,
         booking: Some(Booking { load, limits: [Some(100); _] }),
+        play: None,
     })
 }
 

@@ -13,7 +13,8 @@ fn start_cluster() -> Cluster {
     let manifest = &mut publication.manifest.payload;
     manifest.playback =
         Some(Playback::at_constant_rate(manifest.geometry, manifest.size_bytes, Duration::from_secs(60)));
-    manifest.stripe_hashes.resize(MAX_SEGMENTS, Hash::default());
+    let segment_count = manifest.list_segments().len();
+    manifest.stripe_hashes.resize(segment_count, Hash::default());
     cluster.state.apply(&Command::Publish(vec![publication]));
     cluster
 }

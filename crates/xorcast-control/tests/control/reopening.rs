@@ -156,6 +156,7 @@ fn waiting_change_refuses_requests_for_a_limited_time_and_never_in_a_match() {
             content: Some(xorcast_proto::ContentId(0)),
             deadline: xorcast_proto::Timestamp(deadline_us),
             booking: None,
+            play: None,
         });
         response == Response::Admitted
     };

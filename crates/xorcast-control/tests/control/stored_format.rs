@@ -104,7 +104,14 @@ fn list_commands() -> Vec<Command> {
         Command::RenewContents(vec![ContentId(1)]),
         Command::WhileIdle { command: Box::new(Command::SetPhase(Phase::Live)), pauses_admission: false },
         Command::SetPeering(false),
-        Command::Admit { request, clip_id: "a".into(), content: Some(content), deadline, booking: Some(booking) },
+        Command::Admit {
+            request,
+            clip_id: "a".into(),
+            content: Some(content),
+            deadline,
+            booking: Some(booking),
+            play: None,
+        },
         Command::CloseRequests(vec![RequestId { phone, serial: RequestSerial(2) }]),
         Command::ReopenRequests {
             now: deadline,

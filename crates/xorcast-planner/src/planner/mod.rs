@@ -308,8 +308,11 @@ impl Planner {
         self.handle_progress(now, slot, progress);
         // A report that has crossed an earlier postponement still includes it.
         self.cell.requests[slot].stalled_ms = progress.stalled_ms;
-        let is_late =
-            if was_suspended { !self.absorb_suspension(now, view, slot, is_released) } else { spec.deadline <= now };
+        let is_late = if was_suspended {
+            !self.absorb_suspension(now, view, slot, is_released)
+        } else {
+            self.cell.requests[slot].get_next_deadline() <= now
+        };
         if is_late {
             self.postpone_late_request(now, view, slot);
         }
@@ -332,7 +335,7 @@ impl Planner {
     ) -> bool {
         let Request { deadline, stalled_ms, .. } = self.cell.requests[slot];
         let (stalled_time, parameters) = (Duration::from_millis(stalled_ms.into()), &self.cell.parameters);
-        if deadline + stalled_time <= now {
+        if self.cell.requests[slot].get_next_deadline() + stalled_time <= now {
             return false;
         }
         let excess_time = stalled_time.saturating_sub(Duration::from_secs_f64(parameters.tolerated_stall_s));
@@ -349,7 +352,8 @@ impl Planner {
 
     /// Postpones the request until it takes no capacity from others.
     fn postpone_late_request(&mut self, now: Timestamp, view: &dyn PlacementView, slot: RequestSlot) {
-        let start = self.cell.requests[slot].deadline.max(now);
+        let request = &self.cell.requests[slot];
+        let start = request.deadline.max(now - request.get_next_delay());
         for postponement in POSTPONEMENTS {
             if self.check_request(now, view, slot, Occasion::Resumption).is_ok() {
                 break;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use xorcast_admission::{Reservation, ReservationState, SilentWork};
+use xorcast_admission::{Reservation, ReservationState, SilentWork, group_by_request};
 use xorcast_proto::timing::DEFAULT_DECODE_MB_S;
 use xorcast_proto::{PhoneId, PhoneStatus, RequestId, Timestamp};
 
@@ -36,15 +36,15 @@ impl Planner {
             decode_mb_s: DEFAULT_DECODE_MB_S,
             offers: Vec::new(),
         };
-        let (max_time_left, mut added_phones) = (self.cell.parameters.get_deadline(), Vec::new());
-        let mut inherited = FxHashMap::default();
+        let (mut added_phones, mut inherited) = (Vec::new(), FxHashMap::default());
         for (spec, Reservation { heard_at, state, .. }) in specs {
+            let max_time_left = self.cell.parameters.get_deadline() + spec.get_span();
             let work = match state {
                 ReservationState::Silent(work) => work,
                 _ => SilentWork {
                     deficits: Vec::new(),
                     time_left: max_time_left,
-                    expires_at: spec.deadline + MAX_BRIEF_SUSPENSION,
+                    expires_at: spec.deadline + spec.get_span() + MAX_BRIEF_SUSPENSION,
                 },
             };
             let phone = self.cell.phones.find_slot(spec.id.phone).unwrap_or_else(|| {
@@ -52,7 +52,7 @@ impl Planner {
                 self.cell.phones.update_phone(now, spec.id.phone, &status)
             });
             self.cell.reload_phone(view, phone);
-            let deadline = now + work.time_left.min(max_time_left);
+            let deadline = now + work.time_left.min(max_time_left) - spec.get_span();
             let slot = self.cell.insert_request(now, view, phone, &RequestSpec { deadline, ..spec });
             self.cell.requests[slot].stage = Stage::Activated;
             let expires_at = work.expires_at.min(now + MAX_BRIEF_SUSPENSION);
@@ -61,7 +61,7 @@ impl Planner {
         self.cell.refresh_availability(now);
         inherited.iter().for_each(|(&slot, (_, work))| self.restore_deficits(slot, &work.deficits));
         let demands = self.cell.list_demands(&self.clock, now, |_| true);
-        for parts in demands.chunk_by(|left, right| left.request == right.request) {
+        for parts in &group_by_request(&demands) {
             if let Some((heard_at, work)) = inherited.get(&parts[0].request).cloned() {
                 let request = SilentRequest { heard_at, work, ..SilentRequest::new(&self.cell, parts) };
                 self.admission.silent_requests.insert_request(request);
@@ -163,7 +163,7 @@ impl Planner {
             return;
         }
         let demands = self.cell.list_demands(&self.clock, now, |_| true);
-        for parts in demands.chunk_by(|left, right| left.request == right.request) {
+        for parts in &group_by_request(&demands) {
             let request = &self.cell.requests[parts[0].request];
             if is_silent(request) && request.is_active() {
                 self.admission.silent_requests.insert_request(SilentRequest::new(&self.cell, parts));

@@ -43,7 +43,7 @@ impl Planner {
         let is_peering = self.cell.is_peering();
         // The origin has not finished these either. Their phones resume them, with new allowances and behind the others.
         self.remove_requests(|request| {
-            (is_peering || request.has_peering) && request.allowances.airtime <= 0 && request.deadline <= now
+            (is_peering || request.has_peering) && request.allowances.airtime <= 0 && request.get_next_deadline() <= now
         });
         let (control_rtt, samples) = (self.cell.parameters.control_rtt(), self.clock.collect_samples(now));
         self.prober.probe_senders(now, control_rtt, samples, &mut self.cell.phones, outputs);

@@ -295,6 +295,8 @@ impl MockCell {
             has_playback: self.playback.is_some(),
             low_piece_count: None,
             deadline,
+            play: None,
+            deficits: None,
             intact_pieces: None,
             has_peering: false,
         };
