@@ -4,8 +4,7 @@
 
 /**
  * @typedef {{event: "accepted", url: string, version: number, rendition: "original" | "low", size_bytes: number}
- *   | {event: "readable", stream_bytes: number}
- *   | {event: "completed", sources: Record<keyof typeof SOURCE_NAMES, number>}
+ *   | {event: "readable" | "booking" | "completed", sources: Record<keyof typeof SOURCE_NAMES, number>}
  *   | {event: "failed" | "cancelled"}} StreamEvent
  * @typedef {{message: string, retryDelayS: number | null}} Failure
  * @typedef {{tappedAtMs: number, startupMs?: number, version: number, timeS: number, hasMediaError: boolean}} PlaybackState
@@ -30,7 +29,7 @@ const video = /** @type {HTMLVideoElement} */ (document.querySelector("video"));
 const [player, titleLine, statusLine, sourcesLine] = ["player", "title", "status", "sources"].map(
   (id) => /** @type {HTMLElement} */ (document.getElementById(id)),
 );
-// Aborting closes the stream's response, which releases its version and cancels its download.
+// Aborting closes the stream's response, which ends the play.
 let currentPlayback = new AbortController();
 
 /**
@@ -121,6 +120,38 @@ function reportPlayback(describeStart, signal) {
 }
 
 /**
+ * Tells the phone where the player is, and whether it runs. A long pause releases the play's capacity. If a resumption
+ * or a jump is then refused, the video plays what has arrived, and the report is repeated.
+ * @param {string} url
+ * @param {AbortSignal} signal
+ * @returns {void}
+ */
+function reportPlayerState(url, signal) {
+  let [lastReport, retryTimer] = [Promise.resolve(), 0];
+  const sendReport = async (/** @type {boolean} */ isJump) => {
+    clearTimeout(retryTimer);
+    const position = `position_s=${video.currentTime}`;
+    const query = isJump ? position : video.paused ? "state=paused" : `state=playing&${position}`;
+    const response = await fetch(`${url}?${query}`, { method: "POST", signal });
+    if (!response.ok) {
+      const { message, retryDelayS } = describeRefusal(response);
+      showStatus(retryDelayS === null ? message : `${message} Trying again…`, true);
+      retryTimer = retryDelayS === null ? 0 : setTimeout(queueReport, 1000 * retryDelayS, false);
+    } else if (retryTimer !== 0) {
+      retryTimer = 0;
+      showStatus("", false);
+    }
+  };
+  // Reports on separate connections could overtake each other.
+  const queueReport = (/** @type {boolean} */ isJump) => {
+    lastReport = lastReport.then(() => sendReport(isJump)).catch(() => {});
+  };
+  for (const type of ["play", "pause", "seeking"]) {
+    video.addEventListener(type, () => queueReport(type === "seeking"), { signal });
+  }
+}
+
+/**
  * The playlist of an MPEG-TS clip that version 0.3 published has all its key frames only after the download. A seek
  * therefore loads it again, once.
  * @param {Promise<void>} download
@@ -141,7 +172,7 @@ async function reloadPlaylistAfterSeek(download, signal) {
 }
 
 /**
- * Makes one request, and plays it from `state.timeS` on. Resolves only at a failure.
+ * Opens one play, and shows it from `state.timeS` on. Resolves only at a failure.
  * @param {string} url
  * @param {PlaybackState} state
  * @param {AbortSignal} signal
@@ -175,10 +206,7 @@ async function playStream(url, state, signal) {
         }, signal);
         // The gateway takes over the pin when the page has more streams than connections for them.
         signal.addEventListener("abort", () => sendHint(event.url, "DELETE"));
-        // A jump inside the player's own buffer causes no range request, from which the phone could learn of it.
-        video.addEventListener("seeking", () => sendHint(`${event.url}?position_s=${video.currentTime}`, "POST"), {
-          signal,
-        });
+        reportPlayerState(event.url, signal);
         // A browser plays MPEG-TS only through a playlist.
         video.src = event.url.replace(/clip\.ts$/, "xorcast.m3u8");
         if (event.url.endsWith("clip.ts")) {
@@ -188,10 +216,10 @@ async function playStream(url, state, signal) {
         state.version = event.version;
         // Unlike autoplay, this does not wait for a full buffer. Failures also fire the error event.
         video.play().catch(() => {});
-      } else if (event.event === "readable") {
-        sourcesLine.textContent = `${formatShare(event.stream_bytes)} verified`;
-      } else if (event.event === "completed") {
-        download.resolve();
+      } else if ("sources" in event) {
+        if (event.event === "completed") {
+          download.resolve();
+        }
         const sources = Object.entries(event.sources).filter(([, byteCount]) => byteCount > 0);
         sourcesLine.textContent = sources
           .map(([name, byteCount]) => `${formatShare(byteCount)} from ${SOURCE_NAMES[/** @type {"xor"} */ (name)]}`)
@@ -215,7 +243,7 @@ export async function playClip(gatewayUrl, clip) {
   currentPlayback.abort();
   currentPlayback = new AbortController();
   const { signal } = currentPlayback;
-  const url = `${gatewayUrl}/streams/${encodeURIComponent(clip.clip_id)}?allows_low_rendition=true`;
+  const url = `${gatewayUrl}/plays/${encodeURIComponent(clip.clip_id)}?allows_low_rendition=true`;
   const state = { tappedAtMs: performance.now(), version: 0, timeS: 0, hasMediaError: false };
   player.hidden = false;
   titleLine.textContent = clip.title ?? clip.clip_id;

@@ -139,7 +139,7 @@ impl Phone {
         self.call_phone(|phone| ClipRequest(phone.request_any_rendition(clip_id)))
     }
 
-    /// Fetches the first second of a clip with idle origin capacity, so that a later request plays at its acceptance.
+    /// Fetches the first second of a clip with idle origin capacity, so that a later request or play starts at its acceptance.
     pub fn prefetch_clip(&self, clip_id: &str) -> Result<(), PhoneError> {
         self.call_phone(|phone| phone.prefetch_clip(clip_id))
     }
@@ -151,6 +151,12 @@ impl Phone {
             false => phone.request_clip(&clip_id),
         })?;
         Ok(request.wait_for_stream().await?.into())
+    }
+
+    /// Streams a clip, and returns at its acceptance. The byte at playback time t arrives within the deadline plus t.
+    /// Release the stream when the fan leaves.
+    pub async fn play_clip(&self, clip_id: String, allows_low_rendition: bool) -> Result<ClipStream, PhoneError> {
+        Ok(self.call_phone(|phone| phone.play_clip(&clip_id, allows_low_rendition))?.wait_for_stream().await?.into())
     }
 
     /// Requests a clip, and repeats a refused request after its retry delay if that ends within `retry_timeout`.

@@ -90,7 +90,7 @@ impl Clip {
     }
 }
 
-/// An accepted request. It pins its version, through a replacement or takedown, until it is released or destroyed.
+/// An accepted request or play. It pins its version, through a replacement or takedown, until it is released or destroyed.
 #[derive(uniffi::Object)]
 pub struct ClipStream(Mutex<Option<xorcast_phone::ClipStream>>);
 
@@ -136,7 +136,24 @@ impl ClipStream {
         self.get_stream().map(|stream| stream.seek_to(position))
     }
 
-    /// Waits until the whole clip has arrived and matches its published hash.
+    /// Reports that the player has paused. After 5 s, a play releases its booking, and keeps its bytes.
+    pub fn pause(&self) -> Result<(), PhoneError> {
+        self.get_stream().map(|stream| stream.pause())
+    }
+
+    /// Reports that the player continues from `position`, and calls `wait_for_booking`.
+    pub async fn resume(&self, position: Duration) -> Result<(), PhoneError> {
+        Ok(self.get_stream()?.resume(position).await?)
+    }
+
+    /// Waits for the admission of the same version that a jump or a resumption has made necessary, if any. After
+    /// `Refused`, the play stays open, and only the reads of missing bytes fail.
+    pub async fn wait_for_booking(&self) -> Result<(), PhoneError> {
+        Ok(self.get_stream()?.wait_for_booking().await?)
+    }
+
+    /// Waits until the whole clip has arrived and matches its published hash. A play fetches no part that its player has
+    /// skipped.
     pub async fn wait_for_clip(&self) -> Result<Clip, PhoneError> {
         Ok(Clip(self.get_stream()?.wait_for_clip().await?))
     }

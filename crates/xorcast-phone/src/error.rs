@@ -43,7 +43,7 @@ pub enum CredentialError {
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum RequestError {
-    /// The request was never accepted.
+    /// The request was never accepted, or a play was not admitted again after a long pause or a jump.
     #[error("the request was refused: {reason}")]
     Refused { reason: RefusalReason, retry_after: Duration },
     #[error("the request was cancelled")]

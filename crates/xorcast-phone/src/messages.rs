@@ -1,4 +1,4 @@
-//! The lines of the console. The gateway's `/streams/{id}` writes the events of a request too.
+//! The lines of the console. The gateway's `/streams/{id}` and `/plays/{id}` write the events of a request too.
 
 use std::ops::Range;
 
@@ -23,6 +23,17 @@ pub enum Command {
         #[serde(default)]
         is_streaming: bool,
     },
+    /// See [`crate::Phone::play_clip`]. Answered like a `Request` with `is_streaming`, and by `Booking` events.
+    Play {
+        tag: RequestTag,
+        clip_id: String,
+        #[serde(default)]
+        allows_low_rendition: bool,
+    },
+    /// See [`crate::ClipStream::pause`]. Has no effect unless the play is accepted and open.
+    Pause { tag: RequestTag },
+    /// See [`crate::ClipStream::resume`]. An accepted and open play answers with `Booking`.
+    Resume { tag: RequestTag, position_ms: u64 },
     /// Has no effect on a request that has ended.
     Cancel { tag: RequestTag },
     /// See [`crate::ClipStream::seek_to`]. Has no effect unless the request is accepted and open.
@@ -83,6 +94,9 @@ pub enum Event {
         tag: RequestTag,
         stream_bytes: u64,
         ranges: Vec<Range<u64>>,
+        /// For a play, the sources of its verified bytes.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        sources: Option<SourceBytes>,
     },
     Refused {
         tag: RequestTag,
@@ -90,6 +104,13 @@ pub enum Event {
         /// Absent if a retry would be refused too.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         retry_after_ms: Option<u64>,
+    },
+    /// The booking of an accepted play, after a change or a `Resume`. The play stays open in every state.
+    Booking {
+        tag: RequestTag,
+        #[serde(flatten)]
+        state: Booking,
+        sources: SourceBytes,
     },
     /// The gateway serves the verified clip at `url`.
     Completed {
@@ -101,6 +122,9 @@ pub enum Event {
     },
     Cancelled {
         tag: RequestTag,
+        /// For an accepted play, the sources of its verified bytes.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        sources: Option<SourceBytes>,
     },
     Failed {
         tag: RequestTag,
@@ -115,6 +139,20 @@ pub enum Event {
     /// A command was invalid, or a background operation failed. The phone keeps running.
     Error {
         message: String,
+    },
+}
+
+/// See [`xorcast_phone_core::BookingState`]. An admission without a decision has no event.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "state", rename_all = "snake_case")]
+pub enum Booking {
+    Booked,
+    Released,
+    Refused {
+        reason: RefusalReason,
+        /// Absent if a retry would be refused too.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        retry_after_ms: Option<u64>,
     },
 }
 

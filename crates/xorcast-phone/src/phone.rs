@@ -168,7 +168,13 @@ impl Phone {
         self.driver.request_clip(clip_id, true)
     }
 
-    /// Fetches the first second of a clip with idle origin capacity, so that a later request plays at its acceptance.
+    /// Streams the current version of a clip: the byte at playback time t arrives within the deadline plus t. With
+    /// `allows_low_rendition`, it accepts the low rendition instead of a refusal. Drop it when the fan leaves.
+    pub fn play_clip(&self, clip_id: &str, allows_low_rendition: bool) -> ClipRequest {
+        self.driver.play_clip(clip_id, allows_low_rendition)
+    }
+
+    /// Fetches the first second of a clip with idle origin capacity, so that a later request or play starts at its acceptance.
     /// It is no request, and has no result. The phone keeps the last four.
     pub fn prefetch_clip(&self, clip_id: &str) {
         self.driver.prefetch_clip(clip_id);

@@ -1,20 +1,27 @@
-//! The events of one request, which the console and the gateway's `/streams/{id}` write.
+//! The events of one request, which the console and the gateway's `/streams/{id}` and `/plays/{id}` write.
 
 use std::sync::Arc;
 
 use futures_util::stream::{self, Stream};
+use xorcast_phone_core::BookingState;
 
 use crate::RequestError;
-use crate::messages::{Event, RequestTag};
+use crate::messages::{Booking, Event, RequestTag};
 use crate::request::{ClipStream, RequestHandle, RequestState};
 
 enum Stage {
     Undecided,
-    Accepted { reported_bytes: u64 },
+    Accepted(Reported),
     Ended,
 }
 
-/// Yields `Accepted` if the request is accepted, with `is_streaming` each `Readable`, and one terminal event.
+#[derive(Clone, Copy, Default)]
+struct Reported {
+    stream_bytes: u64,
+    booking_revision: u64,
+}
+
+/// Yields `Accepted` if the request is accepted, with `is_streaming` each `Readable`, a play's `Booking`s, and one terminal event.
 pub(crate) fn report_request(
     tag: RequestTag,
     request: Arc<RequestHandle>,
@@ -26,14 +33,14 @@ pub(crate) fn report_request(
                 let (version, size_bytes) = (stream.version.version, stream.version.size_bytes);
                 let (serial, rendition, url) = (request.serial, stream.rendition, stream.url);
                 let event = Event::Accepted { tag, serial, version, size_bytes, rendition, url };
-                (event, Stage::Accepted { reported_bytes: 0 })
+                (event, Stage::Accepted(Reported::default()))
             }),
-            Stage::Accepted { reported_bytes } => {
-                request.wait_for_state(|state| find_next_event(tag, state, is_streaming, reported_bytes)).await
+            Stage::Accepted(reported) => {
+                request.wait_for_state(|state| find_next_event(tag, state, is_streaming, reported)).await
             }
             Stage::Ended => return None,
         };
-        let (event, stage) = result.unwrap_or_else(|error| (describe_error(tag, error), Stage::Ended));
+        let (event, stage) = result.unwrap_or_else(|error| (describe_error(tag, error, &request), Stage::Ended));
         Some((event, (request, stage)))
     })
 }
@@ -42,7 +49,7 @@ fn find_next_event(
     tag: RequestTag,
     state: &RequestState,
     is_streaming: bool,
-    reported_bytes: u64,
+    reported: Reported,
 ) -> Option<Result<(Event, Stage), RequestError>> {
     if let Some(result) = state.result.clone() {
         return Some(result.map(|clip| {
@@ -50,20 +57,42 @@ fn find_next_event(
             (Event::Completed { tag, version, rendition, sources, url: clip.url }, Stage::Ended)
         }));
     }
-    let stream_bytes =
-        Some(state.stream_bytes).filter(|&stream_bytes| is_streaming && stream_bytes > reported_bytes)?;
-    let ranges = state.acceptance.as_ref()?.manifest.payload.list_file_ranges(reported_bytes..stream_bytes);
-    Some(Ok((Event::Readable { tag, stream_bytes, ranges }, Stage::Accepted { reported_bytes: stream_bytes })))
+    let RequestState { stream_bytes, booking_revision, partial_source_bytes: sources, .. } = *state;
+    if let Some(state) = describe_booking(state).filter(|_| booking_revision != reported.booking_revision) {
+        return Some(Ok((
+            Event::Booking { tag, state, sources: sources.unwrap_or_default() },
+            Stage::Accepted(Reported { booking_revision, ..reported }),
+        )));
+    }
+    let acceptance = state.acceptance.as_ref().filter(|_| is_streaming && stream_bytes > reported.stream_bytes)?;
+    let ranges = acceptance.manifest.payload.list_file_ranges(reported.stream_bytes..stream_bytes);
+    Some(Ok((
+        Event::Readable { tag, stream_bytes, ranges, sources },
+        Stage::Accepted(Reported { stream_bytes, ..reported }),
+    )))
 }
 
-fn describe_error(tag: RequestTag, error: RequestError) -> Event {
+fn describe_booking(state: &RequestState) -> Option<Booking> {
+    Some(match state.booking {
+        BookingState::Pending => return None,
+        BookingState::Booked => Booking::Booked,
+        BookingState::Released => Booking::Released,
+        BookingState::Refused { reason, .. } => {
+            Booking::Refused { reason, retry_after_ms: get_retry_delay_ms(&state.get_booking_refusal()?) }
+        }
+    })
+}
+
+fn get_retry_delay_ms(error: &RequestError) -> Option<u64> {
+    error.get_retry_delay().map(|delay| delay.as_millis() as u64)
+}
+
+fn describe_error(tag: RequestTag, error: RequestError, request: &RequestHandle) -> Event {
     match error {
-        RequestError::Refused { reason, .. } => Event::Refused {
-            tag,
-            reason,
-            retry_after_ms: error.get_retry_delay().map(|delay| delay.as_millis() as u64),
-        },
-        RequestError::Cancelled => Event::Cancelled { tag },
+        RequestError::Refused { reason, .. } => {
+            Event::Refused { tag, reason, retry_after_ms: get_retry_delay_ms(&error) }
+        }
+        RequestError::Cancelled => Event::Cancelled { tag, sources: request.state.borrow().partial_source_bytes },
         error => Event::Failed { tag, message: error.to_string() },
     }
 }

@@ -290,8 +290,7 @@ impl Run {
             tracing::info!("the workload has earlier events, so time 0 is in {:.0} s", -clock.get_time_s());
         }
 
-        let last_deadline_s =
-            workload.list_requests().last().map_or(0.0, |(time_s, ..)| time_s + workload.scenario.deadline_s);
+        let last_deadline_s = workload.get_last_deadline_s();
         let end_s = last_deadline_s + if options.host.is_some() { MULTI_HOST_DRAIN_S } else { DRAIN_TIMEOUT_S };
         let total_count =
             workload.list_requests().filter(|(_, phone, _)| self.assignment.phones.contains_key(phone)).count();

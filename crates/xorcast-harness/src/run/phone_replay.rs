@@ -10,7 +10,7 @@ use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 use xorcast_net::{ClusterConfig, get_timestamp};
 use xorcast_phone::console::{ClientEvent, Command, Event, RequestTag};
-use xorcast_proto::{Rendition, Timestamp, to_bytes_per_second};
+use xorcast_proto::{Hash, Rendition, SourceBytes, Timestamp, to_bytes_per_second};
 use xorcast_workload::{
     EventKind, FillSetting, Outcome, PlacementAckRecord, ReplayRecord, RequestRecord, SeekLog, Workload,
 };
@@ -40,6 +40,8 @@ struct Player {
     url: String,
     version: u32,
     rendition: Rendition,
+    /// The length and the hash of the bytes that the client has read.
+    prefix: Option<(u64, Hash)>,
     /// The read from the position of the last seek on. Dropping it ends the read.
     seek_read: JoinSet<()>,
 }
@@ -136,12 +138,15 @@ impl PhoneReplay {
     async fn replay_event(&mut self, tag: RequestTag, kind: EventKind, time_s: f64) -> Result<()> {
         let workload = &self.context.workload;
         match kind {
-            EventKind::Request { clip, .. } => {
+            EventKind::Request { clip, .. } | EventKind::Play { clip, .. } => {
                 let clip_id = workload.clips[clip].id.clone();
                 let record =
                     RequestRecord { phone_id: self.options.id, clip_id: clip_id.clone(), ..Default::default() };
                 self.observations.lock().requests.insert(tag, record);
                 match &self.process {
+                    Some(process) if kind.is_play() => {
+                        process.send_command(Command::Play { tag, clip_id, allows_low_rendition: true })
+                    }
                     Some(process) => process.send_command(Command::Request {
                         tag,
                         clip_id,
@@ -163,8 +168,9 @@ impl PhoneReplay {
             }
             EventKind::Seek { clip, share, .. } => {
                 let mut observations = self.observations.lock();
-                let latest =
-                    observations.requests.iter().rfind(|(_, record)| record.clip_id == workload.clips[clip].id);
+                let latest = observations.requests.iter().rfind(|&(&tag, record)| {
+                    record.clip_id == workload.clips[clip].id && !workload.events[tag as usize].kind.is_play()
+                });
                 if let Some((&tag, record)) = latest
                     && (record.finished_at_s.is_none() || record.outcome == Outcome::Completed)
                 {
@@ -310,8 +316,10 @@ impl PhoneReplay {
 
     fn update_players(&mut self, event: ClientEvent) {
         if let ClientEvent::Phone(Event::Accepted { tag, version, rendition, url, .. }) = event {
-            self.players.insert(tag, Player { url, version, rendition, seek_read: JoinSet::new() });
+            self.players.insert(tag, Player { url, version, rendition, prefix: None, seek_read: JoinSet::new() });
             self.start_seek_read(tag);
+        } else if let ClientEvent::Readable { tag, prefix, .. } = event {
+            self.players.entry(tag).and_modify(|player| player.prefix = Some(prefix));
         }
         let observations = self.observations.lock();
         self.players
@@ -320,6 +328,20 @@ impl PhoneReplay {
 
     fn to_time_s(&self, time: Timestamp) -> f64 {
         self.context.clock.borrow().map_or(0.0, |clock| clock.to_time_s(time))
+    }
+
+    /// Compares the bytes that the client has read, if any, with the publisher's.
+    fn record_cancelled_play(&self, tag: RequestTag, sources: SourceBytes, record: &mut RequestRecord) {
+        let workload = &self.context.workload;
+        let (Some(&Player { version, rendition, prefix: Some((byte_count, hash)), .. }), Some((_, clip))) =
+            (self.players.get(&tag), workload.events[tag as usize].kind.get_request())
+        else {
+            return;
+        };
+        let content = workload.generate_content(clip, version, rendition, byte_count as usize);
+        record.record_wrong_prefix(xorcast_coding::hash_bytes(&content) != hash);
+        record.set_source_bytes(sources);
+        record.version = Some(version);
     }
 
     fn record_event(&self, time: Timestamp, event: ClientEvent) {
@@ -335,15 +357,19 @@ impl PhoneReplay {
                     record.version = Some(clip.version);
                     record.rendition = clip.rendition;
                     record.set_source_bytes(clip.sources);
-                    let EventKind::Request { clip: index, .. } = workload.events[clip.tag as usize].kind else {
+                    let Some((_, index)) = workload.events[clip.tag as usize].kind.get_request() else {
                         return;
                     };
                     observations.record_progress(clip.tag, time_s, workload.get_rendition_size(index, clip.rendition));
                 }
                 return;
             }
-            ClientEvent::Readable { tag, stream_bytes } => {
-                return observations.record_progress(tag, time_s, stream_bytes);
+            ClientEvent::Readable { tag, stream_bytes, .. } => {
+                // A read can end just after the cancellation.
+                if self.players.contains_key(&tag) {
+                    observations.record_progress(tag, time_s, stream_bytes);
+                }
+                return;
             }
             ClientEvent::Exited => return,
         };
@@ -375,7 +401,13 @@ impl PhoneReplay {
                 observations.confirm_consent(is_sharing, self.to_time_s(applied_at_us), time_s)
             }
             Event::Refused { tag, reason, .. } => observations.refuse_request(tag, Some(reason), time_s),
-            Event::Cancelled { tag } => drop(observations.close_request(tag, Outcome::Cancelled, time_s)),
+            Event::Cancelled { tag, sources } => {
+                if let Some((record, sources)) =
+                    observations.close_request(tag, Outcome::Cancelled, time_s).zip(sources)
+                {
+                    self.record_cancelled_play(tag, sources, record);
+                }
+            }
             Event::Failed { tag, message } => {
                 tracing::warn!(%phone_id, "a request failed: {message}");
                 observations.refuse_request(tag, None, time_s);

@@ -64,7 +64,9 @@ fn estimate_disk_bytes(workload: &Workload, assignment: &HostAssignment) -> f64 
     for event in &workload.events {
         match event.kind {
             EventKind::Republish { clip } => version_bytes += get_size(clip),
-            EventKind::Request { phone, clip } if assignment.phones.contains_key(&phone) => {
+            EventKind::Request { phone, clip } | EventKind::Play { phone, clip }
+                if assignment.phones.contains_key(&phone) =>
+            {
                 requested_bytes += get_size(clip)
             }
             _ => {}

@@ -68,6 +68,8 @@ pub enum ClientEvent {
     Readable {
         tag: RequestTag,
         stream_bytes: u64,
+        /// The length and the client's own hash of the file's prefix that it has read.
+        prefix: (u64, Hash),
     },
     Received(ReceivedClip),
     /// The phone's standard output has closed.
@@ -124,7 +126,7 @@ async fn read_events(stdout: impl AsyncRead + Unpin, handle_event: Arc<impl Fn(C
                 _ = readers.remove(&tag).map(|(sender, _)| sender.send(event));
                 continue;
             }
-            Event::Cancelled { tag } | Event::Failed { tag, .. } => {
+            Event::Cancelled { tag, .. } | Event::Failed { tag, .. } => {
                 _ = readers.remove(&tag).map(|(_, task)| task.abort())
             }
             _ => {}
@@ -144,10 +146,10 @@ async fn read_clip(
     let mut read_result = Ok(());
     while let Some(event) = events.recv().await {
         match event {
-            Event::Readable { tag, stream_bytes, ranges } if read_result.is_ok() => {
+            Event::Readable { tag, stream_bytes, ranges, .. } if read_result.is_ok() => {
                 read_result = reader.read_ranges(&ranges).await;
                 if read_result.is_ok() {
-                    handle_event(ClientEvent::Readable { tag, stream_bytes });
+                    handle_event(ClientEvent::Readable { tag, stream_bytes, prefix: reader.hash_prefix() });
                 }
             }
             Event::Completed { tag, version, rendition, sources, .. } => {

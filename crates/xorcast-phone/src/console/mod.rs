@@ -10,7 +10,7 @@ mod server;
 pub use client::{ClientEvent, ConsoleClient, ProcessOptions, ReceivedClip};
 pub use server::Console;
 
-pub use crate::messages::{Command, Event, RequestTag};
+pub use crate::messages::{Booking, Command, Event, RequestTag};
 
 /// The environment variable from which `xorcast phone` reads the phone's token.
 pub const TOKEN_VARIABLE: &str = "XORCAST_PHONE_TOKEN";

@@ -54,6 +54,11 @@ impl ClipReader {
         Ok(())
     }
 
+    /// Returns the length and the hash of the bytes up to the first one that has not been read.
+    pub fn hash_prefix(&self) -> (u64, Hash) {
+        (self.hasher.count(), self.hasher.finalize().into())
+    }
+
     /// Reads the remaining bytes, and returns the clip's hash.
     pub async fn read_remainder(mut self) -> Result<Hash, Error> {
         let (mut ranges, mut start) = (Vec::new(), self.hasher.count());

@@ -157,30 +157,36 @@ impl Interpreter<'_> {
         Ok(())
     }
 
+    fn add_request(&mut self, tag: RequestTag, ClipRequest(request): ClipRequest, clip_id: String, is_streaming: bool) {
+        self.requests.insert(tag, Arc::downgrade(&request));
+        let gateway = Arc::downgrade(&self.phone.driver.gateway);
+        tokio::spawn(forward_events(tag, request, is_streaming, self.events.clone(), gateway, clip_id));
+    }
+
+    fn call_request(&self, tag: RequestTag, call: impl FnOnce(&RequestHandle)) {
+        self.requests.get(&tag).and_then(Weak::upgrade).inspect(|request| call(request));
+    }
+
     fn execute_command(&mut self, command: Command) -> Result<(), String> {
         self.requests.retain(|_, request| request.upgrade().is_some_and(|request| request.is_open()));
         match command {
-            Command::Request { tag, .. } if self.requests.contains_key(&tag) => {
+            Command::Request { tag, .. } | Command::Play { tag, .. } if self.requests.contains_key(&tag) => {
                 return Err(format!("tag {tag} belongs to an open request"));
             }
             Command::Request { tag, clip_id, allows_low_rendition, is_streaming } => {
-                let ClipRequest(request) = match allows_low_rendition {
-                    true => self.phone.request_any_rendition(&clip_id),
-                    false => self.phone.request_clip(&clip_id),
-                };
-                self.requests.insert(tag, Arc::downgrade(&request));
-                let gateway = Arc::downgrade(&self.phone.driver.gateway);
-                tokio::spawn(forward_events(tag, request, is_streaming, self.events.clone(), gateway, clip_id));
+                let request = self.phone.driver.request_clip(&clip_id, allows_low_rendition);
+                self.add_request(tag, request, clip_id, is_streaming);
             }
-            Command::Cancel { tag } => {
-                if let Some(request) = self.requests.get(&tag).and_then(Weak::upgrade) {
-                    ClipRequest(request).cancel();
-                }
+            Command::Play { tag, clip_id, allows_low_rendition } => {
+                self.add_request(tag, self.phone.play_clip(&clip_id, allows_low_rendition), clip_id, true);
+            }
+            Command::Cancel { tag } => self.call_request(tag, RequestHandle::cancel_request),
+            Command::Pause { tag } => self.call_request(tag, RequestHandle::pause_play),
+            Command::Resume { tag, position_ms } => {
+                self.call_request(tag, |request| request.resume_play(Duration::from_millis(position_ms)));
             }
             Command::Seek { tag, position_ms } => {
-                if let Some(request) = self.requests.get(&tag).and_then(Weak::upgrade) {
-                    request.seek_to(Duration::from_millis(position_ms));
-                }
+                self.call_request(tag, |request| request.seek_to(Duration::from_millis(position_ms)));
             }
             Command::UpdateCredentials { cluster_config, token } => {
                 let cluster = ClusterConfig::parse_for_phone(&cluster_config)

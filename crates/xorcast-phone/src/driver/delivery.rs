@@ -50,7 +50,6 @@ pub(super) struct DeliveryState {
     pub revoking_replicas: BTreeSet<ReplicaIndex>,
     /// Each with its clip ID.
     requests: BTreeMap<RequestSerial, RequestPublisher>,
-    last_serial: u64,
     pub settings: Settings,
     is_corrupting_payloads: bool,
 }
@@ -65,7 +64,6 @@ impl DeliveryState {
             replicas: BTreeMap::new(),
             revoking_replicas: BTreeSet::new(),
             requests: BTreeMap::new(),
-            last_serial: 0,
             settings: Settings::default(),
             is_corrupting_payloads: false,
         }
@@ -159,6 +157,7 @@ impl Driver {
             Output::RunJob(job) => _ = state.queues.offer_jobs.send(job),
             Output::Request { serial, event } => {
                 let Some(request) = state.requests.get(&serial) else { return };
+                request.publish_partial_source_bytes(state.machine.get_source_bytes(serial));
                 if request.publish_event(event) {
                     state.requests.remove(&serial);
                 }
@@ -169,20 +168,37 @@ impl Driver {
     }
 
     pub fn request_clip(self: &Arc<Self>, clip_id: &str, allows_low_rendition: bool) -> ClipRequest {
+        self.open_request(clip_id, allows_low_rendition, false)
+    }
+
+    pub fn play_clip(self: &Arc<Self>, clip_id: &str, allows_low_rendition: bool) -> ClipRequest {
+        self.open_request(clip_id, allows_low_rendition, true)
+    }
+
+    /// The app can have been suspended, or offline, until this call.
+    fn prepare_admission(&self) {
         self.gateway.probe_listener();
         self.detect_suspension();
+        if self.delivery.lock().replicas.is_empty() {
+            self.connection_retries.send_replace(());
+        }
+    }
+
+    fn open_request(self: &Arc<Self>, clip_id: &str, allows_low_rendition: bool, is_play: bool) -> ClipRequest {
+        self.prepare_admission();
         let request = self.update_delivery_state(|state, now| {
-            // The clock keeps serials increasing across restarts, even with a wiped disk.
-            state.last_serial = now.0.max(state.last_serial + 1);
-            let serial = RequestSerial(state.last_serial);
+            let serial = state.machine.allocate_serial(now);
             let (registry, control) = (self.gateway.get_registry().clone(), Arc::downgrade(self));
             let (publisher, request) = RequestPublisher::new(registry, serial, Some(control));
+            let open_request = if is_play {
+                publisher.mark_as_play();
+                Delivery::play_clip
+            } else {
+                Delivery::request_clip
+            };
             state.requests.insert(serial, publisher);
             self.connection_demands.send_replace(());
-            if state.replicas.is_empty() {
-                self.connection_retries.send_replace(());
-            }
-            state.machine.request_clip(now, serial, clip_id.to_owned(), allows_low_rendition, &mut state.outputs);
+            open_request(&mut state.machine, now, serial, clip_id.to_owned(), allows_low_rendition, &mut state.outputs);
             request
         });
         self.fail_requests_if_rejected();
@@ -288,6 +304,7 @@ impl RequestControl for Driver {
     fn cancel_request(&self, serial: RequestSerial, error: RequestError) {
         self.update_delivery_state(|state, now| {
             if let Some(request) = state.requests.remove(&serial) {
+                request.publish_partial_source_bytes(state.machine.get_source_bytes(serial));
                 state.machine.cancel_request(now, serial, &mut state.outputs);
                 request.publish_error(error);
             }
@@ -300,6 +317,17 @@ impl RequestControl for Driver {
 
     fn seek_request(&self, serial: RequestSerial, position: Duration) {
         self.update_delivery(|delivery, now, outputs| delivery.seek_request(now, serial, position, outputs));
+    }
+
+    fn pause_play(&self, serial: RequestSerial) {
+        self.update_delivery(|delivery, now, _| delivery.pause_play(now, serial));
+    }
+
+    fn resume_play(&self, serial: RequestSerial, position: Duration) {
+        self.prepare_admission();
+        self.connection_demands.send_replace(());
+        self.update_delivery(|delivery, now, outputs| delivery.resume_play(now, serial, position, outputs));
+        self.delivery.lock().requests.get(&serial).inspect(|request| request.repeat_booking());
     }
 
     fn request_range(&self, serial: RequestSerial, file_range: Range<u64>) {
@@ -315,6 +343,10 @@ pub(super) fn find_effective_rejection(status: &Status) -> Option<Rejection> {
 impl ClipSource for Arc<Driver> {
     fn request_clip(&self, clip_id: &str, allows_low_rendition: bool) -> ClipRequest {
         Driver::request_clip(self, clip_id, allows_low_rendition)
+    }
+
+    fn play_clip(&self, clip_id: &str, allows_low_rendition: bool) -> ClipRequest {
+        Driver::play_clip(self, clip_id, allows_low_rendition)
     }
 
     fn prefetch_clip(&self, clip_id: &str) {

@@ -175,7 +175,10 @@ impl Pins {
         let _new_data = pin.data.clone();
         let (_data, mut entries) = self.lock_entries();
         let mut intact_pins = entries.iter().map(|entry| &entry.pin).filter(|other| other.data.get_error().is_none());
-        if let Some(other) = intact_pins.find(|other| other.shares_data_with(&pin)) {
+        // Each play has its own position and booking.
+        let is_play = |pin: &Pin| matches!(&pin.data, VersionData::Request(request) if request.is_open_play());
+        if let Some(other) = intact_pins.find(|other| other.shares_data_with(&pin) && !is_play(other) && !is_play(&pin))
+        {
             pin.data = other.data.clone();
         }
         let is_equivalent = |Entry { pin: other, .. }: &Entry| {

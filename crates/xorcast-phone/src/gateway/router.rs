@@ -6,7 +6,7 @@ use hyper::http::request::Parts;
 use hyper::{Method, StatusCode};
 
 use super::catalog;
-use super::hints::prefetch_clip;
+use super::hints::{prefetch_clip, report_player_state};
 use super::names::{decode_clip_id, serve_named_clip};
 use super::response::{HttpError, Response};
 use super::source::RouteContext;
@@ -41,19 +41,24 @@ impl Router {
             if let Some(stream_id) = parse_stream_id(version_path).filter(|_| request.method == Method::DELETE) {
                 self.open_streams.end_stream(stream_id);
             }
+            if request.method == Method::POST {
+                return report_player_state(context, &self.open_streams, request, version_path).await;
+            }
             serve_version(context, request, version_path, catalog_path.is_some()).await
         } else if let Some(encoded_id) = prefetch_id {
             Ok(prefetch_clip(context, &decode_clip_id(encoded_id)?))
         } else if let Some(encoded_name) = path.strip_prefix("/clips/") {
             serve_named_clip(context, request, &decode_clip_id(encoded_name)?).await
         } else if let Some(encoded_id) = path.strip_prefix("/streams/") {
-            serve_stream(context, &self.open_streams, request, decode_clip_id(encoded_id)?).await
+            serve_stream(context, &self.open_streams, request, decode_clip_id(encoded_id)?, false).await
+        } else if let Some(encoded_id) = path.strip_prefix("/plays/") {
+            serve_stream(context, &self.open_streams, request, decode_clip_id(encoded_id)?, true).await
         } else if let Some(catalog) = context.source.get_catalog()
             && let Some(result) = catalog::route_request(catalog.clone(), path).await
         {
             result
         } else {
-            let message = "unknown path; expected /clips/{id}, /versions/{hash}, /streams/{id}, /prefetch/{id}, /catalog or /posters/{id}";
+            let message = "unknown path; expected /clips/{id}, /versions/{hash}, /streams/{id}, /plays/{id}, /prefetch/{id}, /catalog or /posters/{id}";
             Err(HttpError::new(StatusCode::NOT_FOUND, message))
         }
     }

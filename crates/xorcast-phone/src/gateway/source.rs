@@ -16,6 +16,11 @@ use crate::{Catalog, ClipRequest, ClipVersion, RefusalReason, RequestError};
 pub trait ClipSource: Send + Sync + 'static {
     fn request_clip(&self, clip_id: &str, allows_low_rendition: bool) -> ClipRequest;
 
+    /// A request keeps every promise of a play.
+    fn play_clip(&self, clip_id: &str, allows_low_rendition: bool) -> ClipRequest {
+        self.request_clip(clip_id, allows_low_rendition)
+    }
+
     fn prefetch_clip(&self, _clip_id: &str) {}
 
     fn get_catalog(&self) -> Option<&Catalog> {

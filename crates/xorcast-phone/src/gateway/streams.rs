@@ -1,4 +1,4 @@
-//! `/streams/{id}`: a request as a response of events, for a web view.
+//! `/streams/{id}` and `/plays/{id}`: a request or a play as a response of events, for a web view.
 //!
 //! The open response pins the request. A browser opens at most 6 connections to one host, and needs some for the
 //! catalog's events, the posters and the video. The gateway therefore ends the older responses to pages, and takes over
@@ -16,7 +16,7 @@ use tokio::sync::oneshot;
 use super::body::build_streamed_body;
 use super::pins::{OpenPin, Pin, PinKind, Pins};
 use super::response::{HttpError, Response, VALID_HEADERS, start_response};
-use super::source::RouteContext;
+use super::source::{ClipSource, RouteContext};
 use crate::messages::{Event, encode_line};
 use crate::request::VersionData;
 use crate::request_events::report_request;
@@ -51,6 +51,11 @@ impl OpenStreams {
         }
     }
 
+    pub fn find_pin(&self, id: u64) -> Option<Pin> {
+        let pin = self.0.lock().iter().find(|stream| stream.id == id)?.pin.upgrade()?;
+        Some(pin.get_current_pin())
+    }
+
     /// Ends the response of the stream `id`, if it is open, and so releases its pin.
     pub fn end_stream(&self, id: u64) {
         self.0.lock().retain(|stream| stream.id != id);
@@ -62,6 +67,7 @@ pub(super) async fn serve_stream(
     open_streams: &OpenStreams,
     request: &Parts,
     clip_id: String,
+    is_play: bool,
 ) -> Result<Response, HttpError> {
     let allows_low_rendition = match request.uri.query() {
         None | Some("" | "allows_low_rendition=false") => false,
@@ -76,7 +82,8 @@ pub(super) async fn serve_stream(
     {
         return Ok(builder.body(build_streamed_body(stream::empty())).expect(VALID_HEADERS));
     }
-    let clip_request = context.source.request_clip(&clip_id, allows_low_rendition).0;
+    let open_request = if is_play { ClipSource::play_clip } else { ClipSource::request_clip };
+    let clip_request = open_request(&*context.source, &clip_id, allows_low_rendition).0;
     let version = clip_request.wait_for_acceptance().await?.clip;
     let stream_id = fastrand::u64(..);
     let mut events = Box::pin(report_request(0, clip_request.clone(), true).map(move |mut event| {

@@ -5,13 +5,18 @@ use hyper::{Method, StatusCode};
 use xorcast_proto::{MediaType, hls_archive};
 
 use super::body::VersionReader;
-use super::hints::{build_empty_response, seek_version};
+use super::hints::build_empty_response;
 use super::pins::{Pin, PinKind};
 use super::response::{HttpError, Response, build_response_head};
 use super::source::RouteContext;
 use super::{hls, transport_stream};
 use crate::ClipVersion;
 use crate::urls::{VersionKey, parse_request_serial, parse_stream_id};
+
+pub(super) fn parse_version_path(path: &str) -> Result<(VersionKey, &str), HttpError> {
+    let message = "the path does not name a clip version; expected the URL of a stream, a clip or a listed clip";
+    VersionKey::parse_path(path).ok_or_else(|| HttpError::new(StatusCode::NOT_FOUND, message))
+}
 
 /// With `is_catalog_url`, the gateway requests a listed version that the phone lacks, and pins it.
 pub(super) async fn serve_version(
@@ -20,9 +25,7 @@ pub(super) async fn serve_version(
     path: &str,
     is_catalog_url: bool,
 ) -> Result<Response, HttpError> {
-    let message = "the path does not name a clip version; expected the URL of a stream, a clip or a listed clip";
-    let (key, file_path) =
-        VersionKey::parse_path(path).ok_or_else(|| HttpError::new(StatusCode::NOT_FOUND, message))?;
+    let (key, file_path) = parse_version_path(path)?;
     let stream_kind = parse_stream_id(path).map(PinKind::Stream);
     if request.method == Method::DELETE {
         if let Some(serial) = parse_request_serial(path) {
@@ -35,8 +38,6 @@ pub(super) async fn serve_version(
             None => kind == PinKind::Retained,
         });
         return Ok(build_empty_response());
-    } else if request.method == Method::POST {
-        return seek_version(context, request, key);
     }
     let find_pin = |kind| context.pins.find_pin(kind, key).filter(|_| kind == PinKind::Version || !is_catalog_url);
     let pin = stream_kind.into_iter().chain([PinKind::Version, PinKind::Retained]).find_map(find_pin);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use xorcast_phone_core::{AcceptedClip, BookingState, ClipVersion, DownloadError};
-use xorcast_proto::RequestSerial;
+use xorcast_proto::{RequestSerial, SourceBytes};
 
 use super::clip::Clip;
 use crate::buffer::read_buffer;
@@ -22,6 +22,12 @@ pub trait RequestControl: Send + Sync {
     /// See [`xorcast_phone_core::Phone::seek_request`].
     fn seek_request(&self, serial: RequestSerial, position: Duration);
 
+    /// See [`xorcast_phone_core::Phone::pause_play`].
+    fn pause_play(&self, serial: RequestSerial);
+
+    /// See [`xorcast_phone_core::Phone::resume_play`].
+    fn resume_play(&self, serial: RequestSerial, position: Duration);
+
     /// See [`xorcast_phone_core::Phone::request_range`].
     fn request_range(&self, serial: RequestSerial, file_range: Range<u64>);
 }
@@ -35,12 +41,23 @@ pub(crate) struct RequestState {
     pub readable_ranges: Vec<Range<u64>>,
     /// Further verified parts of the file, after a seek.
     pub seek_ranges: Vec<Range<u64>>,
+    pub is_play: bool,
     /// Changes only for a play.
     pub booking: BookingState,
+    /// Counts the changes of `booking` and the resumptions, because a receiver can miss a value.
+    pub booking_revision: u64,
+    /// The sources of an incomplete play's verified bytes.
+    pub partial_source_bytes: Option<SourceBytes>,
     pub result: Option<Result<Clip, RequestError>>,
 }
 
 impl RequestState {
+    /// Returns the error of a play whose latest admission has been refused.
+    pub fn get_booking_refusal(&self) -> Option<RequestError> {
+        let BookingState::Refused { reason, retry_after } = self.booking else { return None };
+        Some(RequestError::Refused { reason, retry_after })
+    }
+
     /// Returns `None` before the acceptance, and for a clip without a duration.
     pub fn get_duration(&self) -> Option<Duration> {
         Some(self.acceptance.as_ref()?.manifest.payload.playback.as_ref()?.duration)
@@ -59,6 +76,11 @@ pub(crate) struct RequestHandle {
 impl RequestHandle {
     pub fn is_open(&self) -> bool {
         self.state.borrow().result.is_none()
+    }
+
+    pub fn is_open_play(&self) -> bool {
+        let state = self.state.borrow();
+        state.is_play && state.result.is_none()
     }
 
     /// Returns `None` before the acceptance.
@@ -99,17 +121,49 @@ impl RequestHandle {
                 Some(Ok((state.acceptance.as_ref()?.buffer.clone(), readable.end)))
             }
         };
-        // The phone's call changes the state, so the borrow must have ended.
-        let must_wait = find_readable_end(&self.state.borrow()).is_none();
-        if must_wait && let Some(control) = self.get_control() {
-            control.request_range(self.serial, range.clone());
-        }
-        let (buffer, end) = self.wait_for_state(find_readable_end).await?;
-        if let Ok(bytes) = read_buffer(buffer, range.start..end.min(range.end), max_bytes).await {
-            return Ok(bytes);
+        let (buffer, end) = loop {
+            // The phone's call changes the state, so the borrow must have ended.
+            let (readable, revision) = {
+                let state = self.state.borrow();
+                (find_readable_end(&state), state.booking_revision)
+            };
+            if let Some(result) = readable {
+                break result?;
+            }
+            self.get_control().inspect(|control| control.request_range(self.serial, range.clone()));
+            // A play that has lost its booking needs the call again.
+            let has_changed = |state: &RequestState| {
+                let is_released = state.booking == BookingState::Released && state.booking_revision != revision;
+                let result = find_readable_end(state).map(|_| Ok(())).or(state.get_booking_refusal().map(Err));
+                result.or(is_released.then_some(Ok(())))
+            };
+            self.wait_for_state(has_changed).await?;
+        };
+        match read_buffer(buffer, range.start..end.min(range.end), max_bytes).await {
+            Ok(bytes) => return Ok(bytes),
+            // A play can stay incomplete for any time.
+            Err(error) if self.is_open_play() => return Err(DownloadError::from(error).into()),
+            Err(_) => {}
         }
         // An open download finds the damage in its check of the whole clip, and completes in a new buffer.
         Ok(read_buffer(self.wait_for_clip().await?.buffer, range, max_bytes).await.map_err(DownloadError::from)?)
+    }
+
+    pub fn pause_play(&self) {
+        self.get_control().inspect(|control| control.pause_play(self.serial));
+    }
+
+    pub fn resume_play(&self, position: Duration) {
+        self.get_control().inspect(|control| control.resume_play(self.serial, position));
+    }
+
+    pub async fn wait_for_booking(&self) -> Result<(), RequestError> {
+        self.wait_for_state(|state| match &state.result {
+            Some(result) => Some(result.clone().map(drop)),
+            None if state.booking == BookingState::Pending => None,
+            None => Some(state.get_booking_refusal().map_or(Ok(()), Err)),
+        })
+        .await
     }
 
     pub fn seek_to(&self, position: Duration) {

@@ -4,7 +4,7 @@ use std::sync::{Arc, Weak};
 
 use tokio::sync::watch;
 use xorcast_phone_core::RequestEvent;
-use xorcast_proto::RequestSerial;
+use xorcast_proto::{RequestSerial, SourceBytes};
 
 use super::clip_request::ClipRequest;
 use super::handle::{RequestControl, RequestHandle, RequestState};
@@ -44,7 +44,9 @@ impl RequestPublisher {
                 state.seek_ranges =
                     stream_ranges.into_iter().flat_map(|range| manifest.list_file_ranges(range)).collect();
             }),
-            RequestEvent::Booking(booking) => self.state.send_modify(|state| state.booking = booking),
+            RequestEvent::Booking(booking) => self
+                .state
+                .send_modify(|state| (state.booking, state.booking_revision) = (booking, state.booking_revision + 1)),
             RequestEvent::Completed(clip) => {
                 let rendition = self.state.borrow().acceptance.as_ref().map(|accepted| accepted.rendition);
                 let duration = self.state.borrow().get_duration();
@@ -57,6 +59,23 @@ impl RequestPublisher {
             RequestEvent::Failed(error) => self.publish_error(error.into()),
         }
         self.state.borrow().result.is_some()
+    }
+
+    pub(crate) fn mark_as_play(&self) {
+        self.state.send_modify(|state| state.is_play = true);
+    }
+
+    /// Answers a resumption, whether or not that has changed the booking.
+    pub(crate) fn repeat_booking(&self) {
+        self.state.send_modify(|state| state.booking_revision += u64::from(state.is_play));
+    }
+
+    /// Wakes no receiver, so it precedes an event or an error.
+    pub(crate) fn publish_partial_source_bytes(&self, source_bytes: Option<SourceBytes>) {
+        self.state.send_if_modified(|state| {
+            state.partial_source_bytes = source_bytes.filter(|_| state.is_play).or(state.partial_source_bytes);
+            false
+        });
     }
 
     pub(crate) fn is_accepted(&self) -> bool {

@@ -11,7 +11,7 @@ use super::handle::RequestHandle;
 use crate::error::RequestError;
 use crate::urls::format_version_url;
 
-/// An accepted request. It pins its version, through a replacement or takedown. When the last clone is dropped and no
+/// An accepted request or play. It pins its version, through a replacement or takedown. When the last clone is dropped and no
 /// player reads its URL, an unfinished download is cancelled.
 #[derive(Clone, Debug)]
 #[must_use = "dropping a stream cancels its download"]
@@ -42,11 +42,32 @@ impl ClipStream {
 
     /// Reports that the player has jumped to the playback time `position`. A read ahead of the verified bytes has the
     /// same effect, but a jump within the player's own buffer causes no such read.
+    ///
+    /// A play's deadlines follow only this call and [`Self::resume`]. See [`Self::wait_for_booking`].
     pub fn seek_to(&self, position: Duration) {
         self.request.seek_to(position);
     }
 
-    /// Waits until the whole clip has arrived and matches its published hash.
+    /// Reports that the player has paused. After 5 s, a play releases its booking, and keeps its bytes.
+    pub fn pause(&self) {
+        self.request.pause_play();
+    }
+
+    /// Reports that the player continues from `position`, and returns [`Self::wait_for_booking`].
+    /// Dropping the future does not undo the call.
+    pub fn resume(&self, position: Duration) -> impl Future<Output = Result<(), RequestError>> {
+        self.request.resume_play(position);
+        self.wait_for_booking()
+    }
+
+    /// Waits for the admission of the same version that a jump or a resumption has made necessary, if any. After
+    /// [`RequestError::Refused`], the play stays open, and only the reads of missing bytes fail.
+    pub async fn wait_for_booking(&self) -> Result<(), RequestError> {
+        self.request.wait_for_booking().await
+    }
+
+    /// Waits until the whole clip has arrived and matches its published hash. A play fetches no part that its
+    /// player has skipped.
     pub async fn wait_for_clip(&self) -> Result<Clip, RequestError> {
         self.request.wait_for_clip().await
     }
