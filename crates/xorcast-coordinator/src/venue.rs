@@ -62,6 +62,19 @@ impl Application for SharedVenue {
     type Command = Command;
     type Response = Response;
 
+    /// No admission and no player waits for these.
+    fn is_deferrable(command: &Command) -> bool {
+        use Command::{CloseRequests, RecordArrivals, RecordPlacement, RecordRequests, WithdrawPieces};
+        matches!(
+            command,
+            RecordPlacement { .. }
+                | WithdrawPieces { .. }
+                | CloseRequests(_)
+                | RecordArrivals(_)
+                | RecordRequests { .. }
+        )
+    }
+
     fn apply_commands(&self, commands: &[Command]) -> Vec<Response> {
         if let Some(old_state) = self.legacy_state.lock().take() {
             self.replace_state(old_state.into());

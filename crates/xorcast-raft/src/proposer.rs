@@ -1,6 +1,7 @@
 //! Batches this replica's commands and offers each batch to every new leader until it is applied locally.
 //!
 //! One batch is in flight, so commands are applied in the order of their submission, and batches grow with the load.
+//! A batch costs every replica packets, wakeups and a sync, whatever its size, so batches start a minimum interval apart.
 //! A response comes from this replica's own state machine, so the submitter then reads its own write.
 //! Commands expire, so one that failed during an outage cannot override later ones when the outage ends.
 
@@ -33,12 +34,16 @@ const PROPOSAL_OVERHEAD_BYTES: usize = 256;
 const QUEUE_TIMEOUT: Duration = Duration::from_millis(2500);
 /// The leader discards the commands of a batch that reaches it later than this.
 const BATCH_LIFETIME: Duration = Duration::from_millis(2500);
+/// The least time between the starts of two batches, unless the second is full.
+const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(20);
+/// The same if the second has only deferrable commands.
+const DEFERRABLE_BATCH_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Gets the response, or `None` if it is unknown whether the command takes effect.
 type Completion<R> = Box<dyn FnOnce(Option<R>) + Send>;
 
 enum Proposal<R> {
-    Command { bytes: Bytes, submitted_at: Instant, completion: Completion<R> },
+    Command { bytes: Bytes, is_deferrable: bool, submitted_at: Instant, completion: Completion<R> },
     Barrier(oneshot::Sender<()>),
 }
 
@@ -57,10 +62,12 @@ impl<A: Application> Proposer<A> {
 
     /// Queues `command` without waiting. `completion` must not block.
     pub fn submit_command(&self, command: &A::Command, completion: impl FnOnce(Option<A::Response>) + Send + 'static) {
-        let bytes = encode_record(command);
+        let (bytes, is_deferrable) = (encode_record(command), A::is_deferrable(command));
         let (submitted_at, completion) = (Instant::now(), Box::new(completion));
         match self.reserve_bytes(bytes.len()) {
-            Some(permit) => drop(self.sender.send((Proposal::Command { bytes, submitted_at, completion }, permit))),
+            Some(permit) => {
+                drop(self.sender.send((Proposal::Command { bytes, is_deferrable, submitted_at, completion }, permit)))
+            }
             None => completion(None),
         }
     }
@@ -85,6 +92,33 @@ impl<A: Application> Proposer<A> {
 }
 
 impl<A: Application> ProposalQueue<A> {
+    /// Returns the proposals of the batch after the one that started at `previous_start`, or `None` if the queue has closed.
+    async fn receive_batch(&mut self, previous_start: Option<Instant>) -> Option<Vec<Proposal<A::Response>>> {
+        let (mut proposals, mut byte_count, mut interval) = (Vec::new(), 0, DEFERRABLE_BATCH_INTERVAL);
+        let mut next = Some(self.0.recv().await?);
+        while let Some((proposal, _)) = next {
+            if !matches!(proposal, Proposal::Command { is_deferrable: true, .. }) {
+                interval = MIN_BATCH_INTERVAL;
+            }
+            byte_count += if let Proposal::Command { bytes, .. } = &proposal { bytes.len() } else { 0 };
+            proposals.push(proposal);
+            if byte_count >= MAX_BATCH_BYTES {
+                break;
+            }
+            next = self.0.try_recv().ok();
+            if let Some(start) =
+                previous_start.map(|time| time + interval).filter(|&time| next.is_none() && Instant::now() < time)
+            {
+                // Once a command is urgent, further ones need not wake this task.
+                if interval == MIN_BATCH_INTERVAL {
+                    tokio::time::sleep_until(start).await;
+                }
+                next = tokio::time::timeout_at(start, self.0.recv()).await.ok().flatten();
+            }
+        }
+        Some(proposals)
+    }
+
     pub(crate) async fn commit_batches(
         mut self,
         network: &RaftNetwork,
@@ -93,25 +127,21 @@ impl<A: Application> ProposalQueue<A> {
         response_slot: ResponseSlot<A::Response>,
     ) {
         let proposer_id = generate_random_u64();
-        let mut serial = 0;
-        while let Some(first_proposal) = self.0.recv().await {
-            serial += 1;
+        let (mut serial, mut started_at) = (0, None);
+        while let Some(proposals) = self.receive_batch(started_at).await {
+            (serial, started_at) = (serial + 1, Some(Instant::now()));
             let mut batch = Batch { proposer_id, serial, commands: Vec::new(), format_version: FORMAT_VERSION };
-            let (mut completions, mut barriers, mut byte_count) = (Vec::new(), Vec::new(), 0);
-            for (proposal, _) in std::iter::once(first_proposal).chain(std::iter::from_fn(|| self.0.try_recv().ok())) {
+            let (mut completions, mut barriers) = (Vec::new(), Vec::new());
+            for proposal in proposals {
                 match proposal {
                     Proposal::Barrier(sender) => barriers.push(sender),
                     Proposal::Command { submitted_at, completion, .. } if submitted_at.elapsed() > QUEUE_TIMEOUT => {
                         completion(None)
                     }
                     Proposal::Command { bytes, completion, .. } => {
-                        byte_count += bytes.len();
                         batch.commands.push(bytes);
                         completions.push(completion);
                     }
-                }
-                if byte_count >= MAX_BATCH_BYTES {
-                    break;
                 }
             }
 

@@ -70,6 +70,11 @@ pub trait Application: Send + Sync + 'static {
     type Command: Serialize + DeserializeOwned + Send + Sync;
     type Response: Send;
 
+    /// Returns whether `command` may wait longer for others with which it can share a batch.
+    fn is_deferrable(_command: &Self::Command) -> bool {
+        false
+    }
+
     /// Returns one response for each command.
     fn apply_commands(&self, commands: &[Self::Command]) -> Vec<Self::Response>;
 
