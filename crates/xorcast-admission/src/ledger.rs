@@ -99,9 +99,21 @@ impl OriginLedger {
 
     /// A cell that has never reported counts as idle and empty.
     pub fn get_load(&self, cell: CellId, now: Timestamp) -> CellLoad {
-        match self.loads.get(&cell) {
-            Some(load) if now < load.expires_at => *load,
-            load => CellLoad { cell, sharer_count: load.map_or(0, |load| load.sharer_count), ..CellLoad::default() },
-        }
+        get_current_load(cell, self.loads.get(&cell), now)
+    }
+
+    /// Returns [`Self::get_load`] of each of the first `cell_count` cells, in one pass.
+    pub(crate) fn iterate_loads(&self, cell_count: u32, now: Timestamp) -> impl Iterator<Item = CellLoad> {
+        let mut recorded = self.loads.iter().peekable();
+        (0..cell_count).map(CellId).map(move |cell| {
+            get_current_load(cell, recorded.next_if(|&(&other, _)| other == cell).map(|(_, load)| load), now)
+        })
+    }
+}
+
+fn get_current_load(cell: CellId, recorded: Option<&CellLoad>, now: Timestamp) -> CellLoad {
+    match recorded {
+        Some(load) if now < load.expires_at => *load,
+        load => CellLoad { cell, sharer_count: load.map_or(0, |load| load.sharer_count), ..CellLoad::default() },
     }
 }

@@ -79,10 +79,12 @@ impl Envelope {
     /// Lowers each `foreign_request_count` as far as the other cells' loads in `ledger` contradict it. That count is a
     /// forecast, and a mover shares an origin copy only with requests that its new cell has accepted and booked.
     pub fn limit_foreign_requests(&self, ledger: &OriginLedger, state: &CellState, demands: &mut [Demand]) {
-        let loads = (0..self.cell_count).map(CellId).filter(|&cell| cell != state.cell);
-        let rates =
-            loads.map(|cell| ledger.get_load(cell, state.now).scenarios[Scenario::Nominal as usize].summed_rate);
-        let rates: Vec<_> = rates.map(|rate| rate as f64 / self.piece_bytes).collect();
+        let rates = std::cell::LazyCell::new(|| {
+            let loads = ledger.iterate_loads(self.cell_count, state.now).filter(|load| load.cell != state.cell);
+            let rates =
+                loads.map(|load| load.scenarios[Scenario::Nominal as usize].summed_rate).filter(|&rate| rate > 0);
+            Vec::from_iter(rates.map(|rate| rate as f64 / self.piece_bytes))
+        });
         // Each request's shortfall, and the rate that finishes it.
         let mut needs = BTreeMap::<_, (f64, f64)>::new();
         for demand in demands.iter().filter(|demand| demand.shortfall > 0.0) {
@@ -92,8 +94,9 @@ impl Envelope {
         }
         for parts in demands.chunk_by_mut(Demand::is_due_with) {
             let rate = needs.get(&parts[0].request).map_or(0.0, |&(_, rate)| rate);
-            if rate > 0.0 && !rates.is_empty() {
-                let booked_share = rates.iter().map(|other| (other / rate).min(1.0)).sum::<f64>() / rates.len() as f64;
+            if rate > 0.0 && self.cell_count > 1 {
+                let booked_share =
+                    rates.iter().map(|other| (other / rate).min(1.0)).sum::<f64>() / f64::from(self.cell_count - 1);
                 // The model takes `count / (1 + count)` as the probability that a cell fetches the clip anyway.
                 let count = parts[0].foreign_request_count;
                 let probability = booked_share.min(count / (1.0 + count));

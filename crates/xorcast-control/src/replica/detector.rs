@@ -234,21 +234,31 @@ impl FailureDetector {
             && self.leader_lost_since.is_none_or(|since| now - since < LEADER_LINK_TIMEOUT);
         self.eligible_since = (is_available && has_majority).then(|| self.eligible_since.unwrap_or(now));
         let is_settled = self.eligible_since.is_some_and(|since| now - since >= SETTLING_DELAY);
-        for index in 0..self.views.len() {
+        let is_replica_eligible =
+            Vec::from_iter((0..replica_count).map(|index| self.is_peer_eligible(now, ReplicaIndex(index))));
+        let delayed_peers = Vec::from_iter(self.list_delayed_peers(now));
+        // For each cell, its peer planner and whether any of them is overloaded.
+        let mut peer_planners = vec![(None::<PlannerSummary>, false); self.views.len()];
+        let get_rank = |planner: PlannerSummary| (planner.phone_count > 0, planner.epoch);
+        for peer in self.list_reachable_peers(now) {
+            for (cell, &planner) in &peer.planners {
+                if let Some((best, is_overloaded)) = peer_planners.get_mut(cell.0 as usize) {
+                    *best = best.filter(|&best| get_rank(best) > get_rank(planner)).or(Some(planner));
+                    *is_overloaded |= peer.is_overloaded;
+                }
+            }
+        }
+        for (index, (peer_planner, is_overloaded)) in peer_planners.into_iter().enumerate() {
             let cell = CellId(index as u32);
             let mut predecessors = list_successors(cell, replica_count).take_while(|&replica| replica != own_index);
-            let peer_planners = self.list_reachable_peers(now).filter_map(|peer| peer.planners.get(&cell).copied());
-            let peer_planner = peer_planners.max_by_key(|planner| (planner.phone_count > 0, planner.epoch));
             let view = OwnershipView {
-                is_preferred: is_settled && !predecessors.any(|replica| self.is_peer_eligible(now, replica)),
+                is_preferred: is_settled && !predecessors.any(|replica| is_replica_eligible[usize::from(replica.0)]),
                 is_available,
                 // Until a delayed heartbeat arrives, several late peers can also all have failed.
-                is_congested: self
-                    .list_delayed_peers(now)
-                    .any(|peer| peer_planner.is_none_or(|planner| planner.epoch.replica == peer)),
-                is_overloaded: self
-                    .list_reachable_peers(now)
-                    .any(|peer| peer.is_overloaded && peer.planners.contains_key(&cell)),
+                is_congested: delayed_peers
+                    .iter()
+                    .any(|&peer| peer_planner.is_none_or(|planner| planner.epoch.replica == peer)),
+                is_overloaded,
                 peer_planner,
             };
             if std::mem::replace(&mut self.views[index], view) != view {
