@@ -94,6 +94,7 @@ impl Phone {
     /// Lets the phone store its assignment, for example while it charges on Wi-Fi. During a live match, the pieces
     /// come over the radio if the phone has a link. Off at each start.
     pub fn set_fill_allowed(&self, is_allowed: bool) {
+        self.driver.update_scrub_conditions(|conditions| conditions.is_fill_allowed = is_allowed);
         self.driver.update_placement(|placement, _| placement.set_fill_allowed(is_allowed));
         self.driver.catalog.set_fill_allowed(is_allowed);
     }
@@ -147,8 +148,10 @@ impl Phone {
         self.driver.set_suspended(is_suspended);
     }
 
-    /// Until the first call, the battery does not restrict sharing.
+    /// Until the first call, the battery does not restrict sharing. The phone verifies its whole cache when it first
+    /// charges after a start; without this call, when the fill is first allowed.
     pub fn set_battery(&self, battery: Battery) {
+        self.driver.update_scrub_conditions(|conditions| conditions.is_charging = Some(battery.is_charging));
         self.driver.update_delivery(|delivery, now, outputs| delivery.set_battery(now, battery, outputs));
     }
 

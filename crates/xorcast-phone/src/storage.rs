@@ -25,8 +25,8 @@ pub(crate) const LISTING_FILE: &str = "catalog";
 pub(crate) struct DiskStorage {
     pub cache: PieceCache,
     pub settings_file: SettingsFile,
-    /// Notified when a read finds a damaged piece.
-    pub damage_found: Notify,
+    /// Notified when a read finds a damaged piece, or the first scrub may run.
+    pub scrub_due: Notify,
     /// Notified when an operation finds that the directory is missing.
     pub deletion_found: Notify,
     /// Changes when the directory has been created again, so that every file must be written again.
@@ -48,9 +48,9 @@ impl DiskStorage {
             open_data_file(&directory.join(LISTING_FILE))?.set_len(0)?;
         }
         let (cache, directory) = (PieceCache::open(directory, piece_bytes)?, directory.to_owned());
-        let (damage_found, deletion_found, recreations, gateway) = Default::default();
+        let (scrub_due, deletion_found, recreations, gateway) = Default::default();
         let storage =
-            Self { cache, settings_file, damage_found, deletion_found, recreations, gateway, directory, cluster_id };
+            Self { cache, settings_file, scrub_due, deletion_found, recreations, gateway, directory, cluster_id };
         if stored_id.as_ref() != Some(&storage.cluster_id) {
             storage.save_cluster_id();
         }
@@ -83,14 +83,14 @@ impl Storage for DiskStorage {
     fn read_piece(&self, term: Term, output: &mut [u8]) -> PieceRead {
         let result = self.cache.read_piece(term, output);
         if result == PieceRead::Damaged {
-            self.damage_found.notify_one();
+            self.scrub_due.notify_one();
         }
         result
     }
 
     fn verify_encoding(&self, content: ContentId, encoding_hash: &Hash) {
         if !self.cache.verify_encoding(content, encoding_hash) {
-            self.damage_found.notify_one();
+            self.scrub_due.notify_one();
         }
     }
 

@@ -46,7 +46,6 @@ pub struct PieceCache {
 
 impl PieceCache {
     /// Opens or creates the cache in `directory`. A cache with a damaged index or another piece size starts empty.
-    /// Call [`Self::scrub_pieces`] before reporting its holdings.
     pub fn open(directory: &Path, piece_bytes: usize) -> io::Result<Self> {
         let stored = index_file::load_index(directory)?.filter(|(stored_bytes, _)| *stored_bytes == piece_bytes);
         let cache = Self::from_index(directory, piece_bytes, stored.map(|(_, index)| index).unwrap_or_default())?;
@@ -100,6 +99,12 @@ impl PieceCache {
             Some(limit) => limit.run_operation(is_deleted).unwrap_or(false),
             None => is_deleted(),
         }
+    }
+
+    /// Returns whether the file of the pieces ends before its last slot.
+    pub(crate) fn is_truncated(&self) -> bool {
+        let expected_bytes = self.get_offset(self.index.read().slot_count);
+        self.get_data_file().get_file().metadata().is_ok_and(|metadata| metadata.len() < expected_bytes)
     }
 
     /// Replaces a deleted file with an empty one. It fails until every piece has been evicted.

@@ -20,6 +20,7 @@ mod read_ahead;
 mod replica_sender;
 mod resumption;
 mod saves;
+mod scrubber;
 mod timer;
 mod transmissions;
 

@@ -1,7 +1,7 @@
-//! The driver of the placement state machine, and the scrubber.
+//! The driver of the placement state machine.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
@@ -13,19 +13,17 @@ use xorcast_radio::EventBatch;
 
 use super::Driver;
 use super::fill::{BatchProgress, CacheOperation};
+use super::scrubber::{FirstScrub, ScrubState};
 use crate::buffer::check_fill_buffer_space;
-use crate::files::{clone_error, run_blocking};
+use crate::files::clone_error;
 use crate::storage::DiskStorage;
 use crate::{FillError, PhoneOptions, PlacementRecord};
 
-/// After a scrub, the next one waits this many times its duration, so a failing disk cannot occupy the phone.
-const SCRUB_PAUSE_FACTOR: u32 = 4;
 const RETIREMENT_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) struct PlacementState {
     machine: Placement,
-    /// The phone reports nothing before it has verified the pieces of its previous run.
-    is_cache_verified: bool,
+    pub scrub: ScrubState,
     /// Bytes of the current download, which the state machine does not count yet.
     uncommitted_bytes: u64,
     queued_eviction_count: usize,
@@ -50,6 +48,11 @@ impl PlacementState {
             random_state: u64::from_le_bytes(generate_random_bytes()),
         };
         let (holdings, cached_role) = (storage.cache.list_holdings(), storage.cache.get_role());
+        let mut scrub = ScrubState::default();
+        if storage.cache.is_truncated() {
+            scrub.first_scrub = FirstScrub::Running;
+            storage.scrub_due.notify_one();
+        }
         // A crash has interrupted an eviction.
         let is_evicting =
             storage.cache.has_unused_slots() && cache_operations.send(CacheOperation::Evict(Vec::new())).is_ok();
@@ -66,7 +69,7 @@ impl PlacementState {
         machine.set_fill_allowed(false);
         Self {
             machine,
-            is_cache_verified: false,
+            scrub,
             uncommitted_bytes: 0,
             queued_eviction_count: usize::from(is_evicting),
             buffer_error,
@@ -99,7 +102,7 @@ impl Driver {
         if let Some(error) = state.buffer_error.lock().take() {
             self.update_status(|status| _ = status.fill_error.get_or_insert(error));
         }
-        if !state.is_cache_verified {
+        if state.scrub.first_scrub == FirstScrub::Running {
             return;
         }
         if let Some(assignment) = state.machine.peek_assignment() {
@@ -187,17 +190,10 @@ impl Driver {
         }
     }
 
-    /// Verifies the whole cache at the start and after any read finds damage, and retracts all damage in one report.
-    pub(super) async fn run_scrubber(self: Arc<Self>) {
-        loop {
-            let (storage, started_at) = (self.storage.clone(), Instant::now());
-            run_blocking(move || storage.cache.scrub_pieces()).await;
-            self.update_placement_state(|state, _| {
-                state.is_cache_verified = true;
-                self.retract_damaged_pieces(&mut state.machine);
-            });
-            tokio::time::sleep(started_at.elapsed() * SCRUB_PAUSE_FACTOR).await;
-            self.storage.damage_found.notified().await;
-        }
+    pub(super) fn finish_scrub(&self) {
+        self.update_placement_state(|state, _| {
+            state.scrub.first_scrub = FirstScrub::Complete;
+            self.retract_damaged_pieces(&mut state.machine);
+        });
     }
 }

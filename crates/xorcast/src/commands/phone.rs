@@ -126,12 +126,12 @@ async fn run_phone(arguments: &Arguments) -> anyhow::Result<()> {
     let options =
         PhoneOptions { placement_records: arguments.supervised.then_some(record_sender), ..build_options(arguments)? };
     let phone = Phone::start(options).await?;
+    phone.set_fill_allowed(true);
     arguments.allow_web_origin.iter().try_for_each(|origin| phone.allow_web_origin(origin))?;
     if let Some(has_consent) = arguments.consent.filter(|&has_consent| has_consent != phone.get_status().has_consent) {
         phone.set_consent(has_consent).await.context("cannot save the consent")?;
     }
     phone.set_cell(Some(CellId(arguments.ticket_cell)));
-    phone.set_fill_allowed(true);
     let console = Console {
         phone: &phone,
         placement_records,

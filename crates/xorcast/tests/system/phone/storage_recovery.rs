@@ -6,7 +6,7 @@ use std::path::Path;
 use xorcast_api::Phase;
 use xorcast_harness::{PhoneOptions, wait_until};
 use xorcast_phone::console::{ClientEvent, Event};
-use xorcast_phone::{Phone, SharingLimits, damage_cache};
+use xorcast_phone::{Battery, Phone, SharingLimits, damage_cache};
 
 use super::*;
 
@@ -89,9 +89,37 @@ async fn upload_count_survives_a_crash_with_and_without_a_budget() -> Result<()>
 }
 
 #[tokio::test]
+async fn restarted_phone_scrubs_its_cache_only_while_it_charges_or_if_the_file_is_truncated() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let cluster = start_cluster(2).await?;
+    let directory = cluster.phone_launcher.get_data_directory(PHONE);
+    let phone = start_filled_phone(cluster.build_app_options(PHONE, QUOTA_BYTES)).await?;
+    let stored_bytes = phone.get_status().fill.stored_bytes;
+    phone.stop().await?;
+    let damaged_bytes = damage_cache(&directory, 0.3, 0)? * cluster.setup.config.venue.geometry.piece_bytes();
+    let wait_for_record = async |expected_bytes| {
+        wait_until("the record", TIMEOUT, || async { Ok(count_recorded_bytes(&cluster).await? == expected_bytes) })
+            .await
+    };
+
+    let phone = Phone::start(cluster.build_app_options(PHONE, QUOTA_BYTES)).await?;
+    phone.set_battery(Battery { percent: 80, is_charging: false });
+    phone.set_fill_allowed(true);
+    wait_until("the enrolment", TIMEOUT, || async { Ok(phone.get_status().fill.is_complete) }).await?;
+    phone.set_fill_allowed(false);
+    assert_eq!(count_recorded_bytes(&cluster).await?, stored_bytes);
+    phone.set_battery(Battery { percent: 80, is_charging: true });
+    wait_for_record(stored_bytes - damaged_bytes).await?;
+    phone.stop().await?;
+
+    fs::File::create(directory.join("pieces"))?;
+    let _phone = Phone::start(cluster.build_app_options(PHONE, QUOTA_BYTES)).await?;
+    wait_for_record(0).await
+}
+
+#[tokio::test]
 async fn cache_of_another_cluster_is_never_used_for_a_request() -> Result<()> {
     let _permit = acquire_cluster_permit().await;
-    // The phone enrols after it has scrubbed the cache, so a large cache lets the request come first.
     let (previous, cluster) = (start_cluster(20).await?, start_cluster(0).await?);
     let clip = ClipContent { content: vec![7; 100_000].into(), ..generate_clip("0", 0) };
     cluster.operator.publish_clips([clip.clone()]).await?;
