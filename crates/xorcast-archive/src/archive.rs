@@ -131,8 +131,11 @@ impl Archive {
             (_, None) => 0,
         };
         let (snapshot_index, snapshot) = snapshot.unzip();
-        let snapshot_index = snapshot_index.or(status.snapshot_index);
-        let status = ArchiveStatus { generation, timeline, position: Some(position), snapshot_index };
+        if let Some(snapshot) = &snapshot {
+            status = ArchiveStatus { snapshot_index, snapshot_bytes: snapshot.len() as u64, entry_bytes: 0, ..status };
+        }
+        let entry_bytes = status.entry_bytes + entries.iter().map(|(_, entry)| entry.len() as u64).sum::<u64>();
+        let status = ArchiveStatus { generation, timeline, position: Some(position), entry_bytes, ..status };
         self.commit_change(Change { status, snapshot, first_kept_index, entries }).await.map(|()| true)
     }
 

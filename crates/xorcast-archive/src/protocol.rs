@@ -14,6 +14,8 @@ use crate::Generation;
 pub const PULL_HOLD_TIME: Duration = Duration::from_secs(1);
 /// A [`Transport`] fails a request after this time without a received byte.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// An archive receives this many bytes of entries for each byte of snapshots, whatever the size of the state.
+const COMPACTION_RATIO: u64 = 2;
 
 /// Carries requests to the replicas or to the origins, which it addresses by index.
 pub trait Transport: Send + Sync + 'static {
@@ -38,9 +40,19 @@ pub struct ArchiveStatus {
     /// The last entry. An archive is empty until it has caught up once, and its other fields then have no meaning.
     pub position: Option<LogPosition>,
     pub snapshot_index: Option<u64>,
+    #[serde(default)]
+    pub snapshot_bytes: u64,
+    /// Of the entries that have arrived with the snapshot or after it.
+    #[serde(default)]
+    pub entry_bytes: u64,
 }
 
 impl ArchiveStatus {
+    /// Returns whether the entries have grown enough to justify the transfer of a later snapshot.
+    pub fn is_compaction_due(&self) -> bool {
+        self.entry_bytes >= COMPACTION_RATIO * self.snapshot_bytes
+    }
+
     /// Returns the position, if the archive has the log of `generation`.
     pub fn get_position_in(&self, generation: &Generation) -> Option<LogPosition> {
         self.position.filter(|_| self.generation.id == generation.id)

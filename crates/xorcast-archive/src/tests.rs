@@ -48,6 +48,19 @@ async fn archive_keeps_the_consecutive_entries_since_its_previous_snapshot() {
 }
 
 #[tokio::test]
+async fn compaction_is_due_when_the_entries_have_twice_the_bytes_of_the_snapshot() {
+    let (directory, generation) = (tempdir().unwrap(), Generation::new(7, []));
+    // The snapshots and the entries have two bytes each.
+    for (snapshot_index, index, is_due) in
+        [(None, 10, true), (Some(10), 11, false), (None, 12, true), (Some(12), 13, false)]
+    {
+        let archive = Archive::open(directory.path()).unwrap();
+        assert!(store_update(&archive, create_update(&generation, snapshot_index, index..=index)).await);
+        assert_eq!(archive.get_status().is_compaction_due(), is_due, "at index {index}");
+    }
+}
+
+#[tokio::test]
 async fn raised_timeline_rejects_earlier_leaders_across_a_restart() {
     let (directory, generation) = (tempdir().unwrap(), Generation::new(7, []));
     let archive = Archive::open(directory.path()).unwrap();

@@ -17,11 +17,13 @@ use crate::lineage::Witness;
 use crate::node::RaftNode;
 use crate::obstacle::Obstacle;
 use crate::runtime::run_blocking;
-use crate::storage::{Mutation, Raft, encode_snapshot};
+use crate::storage::{Mutation, Raft, read_snapshot_bytes};
 use crate::types::{Application, LogId, TypeConfig, to_log_id, to_position};
 
 /// Limits the rate of an archive's syncs.
 const MIN_PULL_DURATION: Duration = Duration::from_millis(20);
+/// The rate at which all archives together may compact their logs.
+const COMPACTION_BYTES_PER_SECOND: f64 = 50e6;
 
 /// Returns the last applied entry, if this replica leads and has appended that entry itself.
 fn find_commit_point(metrics: &RaftMetrics<TypeConfig>) -> Option<LogId> {
@@ -76,6 +78,18 @@ impl<A: Application> RaftNode<A> {
         Ok(wait_for_commit_point(raft, position).await.map(|()| raft))
     }
 
+    /// Returns whether the archive gets a snapshot that only shortens its log. The archives take turns.
+    fn claim_compaction(&self, status: &ArchiveStatus) -> bool {
+        let (mut next_compaction_at, now) = (self.next_compaction_at.lock(), Instant::now());
+        let is_claimed = status.is_compaction_due() && now >= *next_compaction_at;
+        if is_claimed {
+            // The later snapshot is at most about as large as the log that it replaces.
+            let byte_count = status.snapshot_bytes + status.entry_bytes;
+            *next_compaction_at = now + Duration::from_secs_f64(byte_count as f64 / COMPACTION_BYTES_PER_SECOND);
+        }
+        is_claimed
+    }
+
     /// Returns `None` if the leadership or the snapshot has changed meanwhile.
     async fn build_update(&self, raft: &Raft<A>, status: &ArchiveStatus) -> io::Result<Option<LogUpdate>> {
         let (generation, metrics) = (self.get_generation(), raft.metrics().borrow_watched().clone());
@@ -83,13 +97,15 @@ impl<A: Application> RaftNode<A> {
         let position = status.get_position_in(&generation);
         let mut first_index = position.map_or(0, |position| position.index + 1);
         let has_gap = metrics.purged.is_some_and(|purged| purged.index >= first_index);
-        let is_snapshot_due = metrics.snapshot.map(|log_id| log_id.index) > position.and(status.snapshot_index);
-        let snapshot = match has_gap || is_snapshot_due {
-            true => raft.get_snapshot().await.map_err(io::Error::other)?,
+        let has_later_snapshot = metrics.snapshot.map(|log_id| log_id.index) > position.and(status.snapshot_index);
+        let sends_snapshot = has_gap || has_later_snapshot && (position.is_none() || self.claim_compaction(status));
+        // Raft's own read would stop the application of entries for its duration.
+        let files = self.files.clone();
+        let snapshot = match sends_snapshot {
+            true => run_blocking(move || read_snapshot_bytes(&*files)).await??,
             false => None,
         };
-        let snapshot_index =
-            snapshot.as_ref().and_then(|snapshot| snapshot.meta.last_log_id).map(|log_id| log_id.index);
+        let snapshot_index = snapshot.as_ref().map(|&(index, _)| index);
         if let Some(index) = snapshot_index.filter(|_| has_gap || position.is_none()) {
             first_index = index + 1;
         }
@@ -99,7 +115,6 @@ impl<A: Application> RaftNode<A> {
         }
         let (timeline, position) = (self.get_timeline(), to_position(commit_point));
         run_blocking(move || {
-            let snapshot = snapshot_index.zip(snapshot.map(|snapshot| encode_snapshot(&snapshot).into()));
             let entries = entries.iter().map(|entry| (entry.log_id.index, encode_message(entry).into())).collect();
             Some(LogUpdate { generation, timeline, position, snapshot, entries })
         })

@@ -28,7 +28,8 @@ use crate::types::{Application, LogId, Vote};
 
 /// The simulation compacts after few entries, so that its short runs transfer snapshots.
 const SNAPSHOT_ENTRY_COUNT: u64 = if cfg!(test) { 40 } else { 100_000 };
-const RETAINED_ENTRY_COUNT: u64 = if cfg!(test) { 10 } else { 100 };
+/// A follower or an archive that is seconds behind needs no snapshot.
+const RETAINED_ENTRY_COUNT: u64 = if cfg!(test) { 10 } else { 10_000 };
 const LEADER_TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Default)]
@@ -41,7 +42,7 @@ pub struct RaftStatus {
 pub struct RaftNode<A: Application> {
     pub(crate) network: RaftNetwork,
     pub(crate) origins: Arc<dyn Transport>,
-    files: Arc<dyn FileStore>,
+    pub(crate) files: Arc<dyn FileStore>,
     pub(crate) log_store: LogStore,
     pub(crate) appender: Appender,
     pub(crate) restore_files: RestoreFiles,
@@ -58,6 +59,8 @@ pub struct RaftNode<A: Application> {
     pub(crate) obstacles: Mutex<Vec<Obstacle>>,
     /// Another replica is in a later timeline, or in another generation.
     pub(crate) is_poll_due: AtomicBool,
+    /// When the next archive may get a snapshot that it does not need.
+    pub(crate) next_compaction_at: Mutex<tokio::time::Instant>,
     /// Notified when the replica must restart within its process.
     pub restart_signal: Notify,
     /// The subdirectories with abandoned state at the start.
@@ -107,6 +110,7 @@ impl<A: Application> RaftNode<A> {
             verified_vote: Mutex::default(),
             obstacles: Mutex::default(),
             is_poll_due: AtomicBool::default(),
+            next_compaction_at: Mutex::new(tokio::time::Instant::now()),
             restart_signal: Notify::new(),
             abandoned_paths: Vec::new(),
             config_revision: 0,

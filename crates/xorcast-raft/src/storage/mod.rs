@@ -37,7 +37,7 @@ pub use log_store::{LogState, LogStore};
 pub use restore_files::{
     RestoreFiles, RestoreMarker, check_interrupted_restore, is_directory_unused, write_pending_backup,
 };
-pub use snapshot_file::{SnapshotData, decode_snapshot, encode_snapshot};
+pub use snapshot_file::{SnapshotData, decode_snapshot, encode_snapshot, read_snapshot_bytes};
 pub use state_machine::{Raft, ResponseSlot, StateMachine};
 #[cfg(test)]
 pub use {database::LogContent, log_store::MutationReceiver, progress_file::Progress};

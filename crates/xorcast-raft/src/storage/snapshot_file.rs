@@ -10,6 +10,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -89,15 +90,28 @@ pub fn decode_snapshot(bytes: Bytes) -> io::Result<Snapshot> {
     Ok(Snapshot { meta, snapshot: if version == 1 { [data, &[1]].concat().into() } else { bytes.slice_ref(data) } })
 }
 
+/// Returns the stored snapshot's log index and its verified file.
+pub fn read_snapshot_bytes(files: &dyn FileStore) -> io::Result<Option<(u64, Bytes)>> {
+    let Some(bytes) = files.read_file(SNAPSHOT_FILE)? else { return Ok(None) };
+    let snapshot = decode_snapshot(bytes.clone()).map_err(describe_error("read", &files.get_path(SNAPSHOT_FILE)))?;
+    Ok(snapshot.meta.last_log_id.map(|log_id| (log_id.index, bytes)))
+}
+
 pub struct SnapshotFile {
     files: Arc<dyn FileStore>,
     /// Serializes writers: a snapshot that is being built must not replace a newer one from the leader.
     last_log_id: Mutex<Option<LogId>>,
+    /// Of the snapshot that was last read or written.
+    byte_count: AtomicUsize,
 }
 
 impl SnapshotFile {
     pub fn new(files: Arc<dyn FileStore>) -> Self {
-        Self { files, last_log_id: Mutex::default() }
+        Self { files, last_log_id: Mutex::default(), byte_count: AtomicUsize::default() }
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        self.byte_count.load(Ordering::Relaxed)
     }
 
     /// Replaces the file atomically and durably.
@@ -106,6 +120,7 @@ impl SnapshotFile {
         if snapshot.meta.last_log_id >= *last_log_id {
             self.files.replace_file(SNAPSHOT_FILE, [&encode_prefix(snapshot), &snapshot.snapshot])?;
             *last_log_id = snapshot.meta.last_log_id;
+            self.byte_count.store(snapshot.snapshot.len(), Ordering::Relaxed);
             let log_index = last_log_id.map(|log_id| log_id.index);
             tracing::info!(byte_count = snapshot.snapshot.len(), log_index, "saved a snapshot");
         }
@@ -113,11 +128,9 @@ impl SnapshotFile {
     }
 
     pub fn read_snapshot(&self) -> io::Result<Option<Snapshot>> {
-        self.files
-            .read_file(SNAPSHOT_FILE)?
-            .map(decode_snapshot)
-            .transpose()
-            .map_err(|error| self.describe_error(error))
+        let Some(bytes) = self.files.read_file(SNAPSHOT_FILE)? else { return Ok(None) };
+        self.byte_count.store(bytes.len(), Ordering::Relaxed);
+        decode_snapshot(bytes).map(Some).map_err(|error| self.describe_error(error))
     }
 
     pub fn describe_error(&self, cause: io::Error) -> io::Error {

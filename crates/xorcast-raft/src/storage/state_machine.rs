@@ -22,8 +22,9 @@ use crate::types::{Application, Batch, Entry, LogId, Snapshot, SnapshotMeta, Sta
 
 pub type Raft<A> = openraft::Raft<TypeConfig, StateMachine<A>>;
 
-/// A snapshot is due after this many bytes of commands. It bounds the log's memory and the replay after a restart.
-const SNAPSHOT_INTERVAL_BYTES: usize = 24 << 20;
+/// A snapshot is due after this many bytes of commands, or as many as the last snapshot has. That bounds the log's memory
+/// and the replay after a restart, and snapshots write no more than the log does.
+const MIN_SNAPSHOT_INTERVAL_BYTES: usize = 24 << 20;
 /// One call of the application ends with the batch that reaches one of these limits, because readers wait for it.
 const MAX_APPLIED_BATCHES: usize = 64;
 const MAX_APPLIED_BYTES: usize = 128 << 10;
@@ -132,7 +133,8 @@ impl<A: Application> StateMachine<A> {
         }
         self.applied_serials.insert(batch.proposer_id, batch.serial);
         self.bytes_since_snapshot += batch.count_bytes();
-        if self.bytes_since_snapshot >= SNAPSHOT_INTERVAL_BYTES {
+        let snapshot_bytes = self.snapshot_file.as_ref().map_or(0, |file| file.count_bytes());
+        if self.bytes_since_snapshot >= snapshot_bytes.max(MIN_SNAPSHOT_INTERVAL_BYTES) {
             self.snapshot_due.notify_waiters();
         }
         true
