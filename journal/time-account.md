@@ -5,3 +5,66 @@
 One machine holds two cells of real processes, so it cannot show what limits 100 cells: the replicas' cores, the origins' connections, or
 the phones' hosts. A run of `crowd` with 100,000 processes, of which 45,000 run at once, on five replicas of 4 cores answers that. It needs
 one host of 4 cores per cell, and enough origins to fill the caches in minutes. A run with two cells checks the scripts first.
+
+## First account: 45,000 phones, at commit 64474135
+
+**The full size did not start.** Each replica needed 40,128 open files, and the hosts' hard limit is 20,000. The run with two cells could not
+show that, and I had not computed it: two launches on a large cluster failed. 45 cells were the largest venue that this commit accepts.
+
+```sh
+xorcast workload generate --preset crowd --suspended-share 0.65 --first-half-s 90 --low-rendition-ratio 0.125 \
+    --cells 45 --coordinators 5 --seed 36001 --output workload
+```
+
+It ran at `--scale 200` without a fault, on 74 virtual machines of 4 AMD EPYC cores: 5 replicas with `replicas_per_phone = 2`, 24 origins and
+45 phone hosts. Their network is a tunnel that takes 10 to 14% of a replica's machine. `scripts/record-load` sampled every host.
+
+| Phase | Half, 90%, last | Tail | Limit, and how it was counted |
+| --- | --- | --- | --- |
+| Start and publishing, by phone host | 30.3, 30.4, 30.5 s | 0.1 s | 2 s: one host uploads 500 MB, at the 0.65 CPU s/GB below, to 24 origins from 4 cores |
+| Fill, by phone host, from the publishing | 72, 81, 86 s | 5 s | 2.3 s: 337 GB at 0.65 CPU s/GB on the origins' 96 cores, which full-size pieces cost. A piece has 336 bytes at this scale, and a phone's start counts too |
+| Halftime, last completion by cell | 95.7, 103.2, 113.0 s | 9.8 s | Arrivals end at 89.5 s. The simulator, with free CPU time, ends at 95.7, 101.2, 105.6 s |
+
+The halftime's length is fixed, so its work done is the figure that can approach a limit:
+
+| | Real | Limit: the simulator, on the same files |
+| --- | --- | --- |
+| Served; played; coded share | 41.1%; 87.1%; 19.7% | 59.3%; 99.9%; 35.0% |
+| Decision: median; slowest 1% | 0.21; 2.77 s | 0.07; 0.99 s. The median round trip is 0.06 s |
+| Startup: median; slowest 1% | 0.47; 14.2 s | 0.23; 3.2 s |
+| Buses; origin cap in use, first 45 s | 92%; 82% | 99%; 96% |
+| Late; unfinished | 20; 1 | 3; 0 |
+
+Shares of the machines' time, as means over the hosts. The kernel's share is mostly sending and receiving, with the tunnel:
+
+| Phase | Hosts | Computing | Kernel | Waiting for disk | Stolen (worst host) | Idle |
+| --- | --- | --- | --- | --- | --- | --- |
+| Fill, to 90% | Replicas | 16 | 32 | 2 | 13 (22) | 38 |
+| | Origins | 17 | 34 | 0 | 9 (35) | 40 |
+| | Phones | 22 | 50 | 0 | 6 (19) | 22 |
+| First half | Replicas | 15 | 29 | 1 | 8 (16) | 47 |
+| First 45 s of the halftime | Replicas | 24 | 32 | 1 | 7 (16) | 36 |
+| | Origins | 7 | 15 | 0 | 10 (60) | 68 |
+| | Phones | 12 | 26 | 1 | 4 (13) | 58 |
+
+No machine was full at halftime: **they waited for the replicas' state.**
+
+| Cause | Evidence |
+| --- | --- |
+| Snapshots stopped the leader | The state had 120 MB, and was saved after every 24 MB of log. Each of 24 archives then read it through the state machine, which applied nothing meanwhile. Each time, the leader lagged and handed over, and its successor did the same: 18 transfers. One such series from 23 to 35 s coincides with 2,098 of the 2,155 refusals |
+| Cells stayed where a lag had moved them | The replicas planned 9, 6, 0, 16 and 15 cells at time 0, and the last two reported overload for most of the burst |
+| Copies of the state blocked commits | A query cloned every phone's withdrawals under the read lock. A waiting commit then blocks all planners |
+
+The last hosts of the fill had ordinary steal (4 to 6%), so a slow machine was not the cause; I did not isolate it. Of the 148 slowest starts, 131 were
+requested in the first 30 s, and their median link was an ordinary 31 Mbit/s: they waited for others. The last completion of the run was a
+phone with 0.1 Mbit/s. The two phone hosts with more than 10% steal served no less than the others. The origin that lost 60% left and
+rejoined the shares of the cap 79 times, and no other origin did.
+
+### Snapshots
+
+| Change | Reason |
+| --- | --- |
+| The leader reads the snapshot file itself | Applying entries no longer waits for an archive |
+| An archive compacts when its entries have twice its snapshot's bytes, and the archives take turns at 50 MB/s | Snapshots were five times the log's traffic, and all came at once |
+| A snapshot is due after as many bytes as the last one has, and at least 24 MB | The cost per logged byte no longer grows with the venue. The price is a longer replay after a restart |
+| 10,000 entries stay in the log after a snapshot, not 100 | 100 entries were 0.4 s, so an archive that was busy storing one snapshot needed the next |
