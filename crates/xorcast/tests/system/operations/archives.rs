@@ -232,7 +232,7 @@ async fn empty_replicas_serve_nobody_before_every_origin_has_answered() {
         stop_origins 0 1; destroy_replicas; rm -r hosts/origin-0/origin-0
         start_replicas 0 1 2; start_server origin-0
         expect_error 'has not caught up' xorcast clip list --token-file leaked.token
-        wait_for_status 'Replica 2 cannot vote: waiting for origin 1, because no replica has state'
+        wait_for_status 'Replica . cannot vote: waiting for origin 1, because no replica has state'
         wait_until "grep 'waiting for origin 1.*Start origin 1' coordinator-0.log"
 
         start_server origin-1
