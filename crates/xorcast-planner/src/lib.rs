@@ -35,6 +35,7 @@ mod weights;
 
 pub use admission::HANDOVER_TIME;
 pub use interface::*;
+pub use links::Link;
 pub use planner::Planner;
 pub use silent_requests::MAX_BRIEF_SUSPENSION;
 pub use tuning::Tuning;

@@ -25,10 +25,16 @@ pub struct Link {
 
 impl Link {
     /// Returns how many pieces of `class` and of more urgent ones the phone may have on order.
-    pub fn get_window(self, class: Class) -> f64 {
+    pub(crate) fn get_window(self, class: Class) -> f64 {
         let time_s =
             self.round_trip.as_secs_f64() + if class == Class::Deadline { DEADLINE_WINDOW_S } else { GRANT_TIME_S };
         self.piece_rate.map_or(MIN_GRANT_PIECES, |rate| rate * time_s)
+    }
+
+    /// Returns the window of two grants, of which one keeps the link busy while the planner replaces the other.
+    pub(crate) fn get_saturating_window(self) -> f64 {
+        let grant_time_s = 2.0 * self.round_trip.as_secs_f64() + GRANT_TIME_S;
+        self.piece_rate.map_or(MIN_GRANT_PIECES, |rate| 2.0 * (rate / USABLE_RATE_SHARE * grant_time_s).ceil())
     }
 
     /// Returns the time from a grant of `piece_count` pieces to its result, at an idle origin.

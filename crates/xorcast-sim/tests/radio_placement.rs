@@ -119,6 +119,20 @@ fn highlight_costs_at_most_two_copies_and_thirty_seconds_in_every_scheme_that_us
 }
 
 #[test]
+fn slow_and_distant_phones_do_not_delay_a_highlight() {
+    let mut workload = build_highlight_workload();
+    workload.clips[0].size_bytes *= 4;
+    for (index, phone) in workload.phones.iter_mut().enumerate() {
+        phone.link_mbit_s = Some(if index % 3 == 0 { 0.5 } else { 40.0 });
+        phone.link_rtt_ms = Some(if index % 4 == 0 { 250.0 } else { 40.0 });
+    }
+    let results = run_workload(workload, Scheme::Coded, DEFAULT_SCALE);
+    let (copy_count, time_s) = (results.origin_copy_count, results.get_placement_time_s());
+    assert!(copy_count < 2.5 && time_s < 30.0, "{copy_count} copies, {time_s} s");
+    results.assert_full_caches(0..120);
+}
+
+#[test]
 fn phones_download_a_highlight_when_none_can_broadcast() {
     let results = run_workload(build_highlight_workload(), Scheme::Origin, DEFAULT_SCALE);
     assert!(results.frames.is_empty() && results.origin_copy_count > 10.0, "{}", results.origin_copy_count);

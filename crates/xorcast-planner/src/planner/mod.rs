@@ -19,6 +19,7 @@ use crate::clip::{Clip, RELAY_LOSS_MARGIN};
 use crate::grants::GrantIssuer;
 use crate::groups::GroupPool;
 use crate::inherited_pieces::{InheritedPieces, PieceReport};
+use crate::links::Link;
 use crate::matcher::Matcher;
 use crate::prober::Prober;
 use crate::request::{Allowances, Request, RequestSlot, Stage};
@@ -144,6 +145,11 @@ impl Planner {
 
     pub fn is_trusted_sharer(&self, now: Timestamp, phone: PhoneId) -> bool {
         self.cell.phones.find_slot(phone).is_some_and(|slot| self.cell.phones.is_trusted_sharer(now, slot))
+    }
+
+    /// Returns what is known of the link of `phone`, if it is in the cell.
+    pub fn get_link(&self, phone: PhoneId) -> Option<Link> {
+        self.cell.phones.find_slot(phone).map(|slot| self.cell.get_link(slot))
     }
 
     /// Orders nothing more from `phone` until it renews its lease.

@@ -176,16 +176,16 @@ impl Broadcast {
     /// Assigns each missing piece to a relay that holds it, or else to a sharer that has recorded it. Has the others
     /// fetched from the origin.
     fn assign_senders(&mut self, context: &mut Context, sharers: &Sharers, layout: &Layout, relays: &mut Relays) {
-        let mut sharers: Vec<_> = sharers.iter().collect();
-        context.shared.random.shuffle(&mut sharers);
+        let mut phones: Vec<_> = sharers.iter().collect();
+        context.shared.random.shuffle(&mut phones);
         let mut remaining_count = self.is_missing.iter().filter(|&&is_missing| is_missing).count();
-        let piece_limit = SENDER_PIECE_LIMIT.max(4 * remaining_count.div_ceil(sharers.len().max(1)));
-        for (sender, pieces) in relays.claim_pieces(self.content, &sharers, &mut self.is_missing) {
+        let piece_limit = SENDER_PIECE_LIMIT.max(4 * remaining_count.div_ceil(phones.len().max(1)));
+        for (sender, pieces) in relays.claim_pieces(self.content, &phones, &mut self.is_missing) {
             remaining_count -= pieces.len();
             self.enqueue_pieces(sender, pieces);
         }
         let (mut held_pieces, mut postponed_pieces) = (Vec::new(), Vec::new());
-        for &sender in &sharers {
+        for &sender in &phones {
             if remaining_count == 0 {
                 return;
             }
@@ -209,6 +209,6 @@ impl Broadcast {
             let test_pieces: Vec<_> = answers.filter_map(|(_, pieces)| pieces.into_iter().find(is_absent)).collect();
             absent_pieces.retain(|piece| test_pieces.contains(piece));
         }
-        relays.fetch_pieces(context, self.content, &absent_pieces, sharers);
+        relays.fetch_pieces(context, self.content, &absent_pieces, sharers, phones);
     }
 }

@@ -207,7 +207,8 @@ impl FillScheduler {
             {
                 // The next pass assigns the pieces of a phone that has stopped sharing to another one.
                 if sharers.contains(sender) {
-                    self.pacer.charge_order(pieces.len());
+                    let round_trip = planner.get_link(sender).map_or(Duration::ZERO, |link| link.round_trip);
+                    self.pacer.charge_order(pieces.len(), round_trip);
                     let build_transmission = |piece| Transmission {
                         terms: [Term { content, piece }].into_iter().collect(),
                         addressee: None,

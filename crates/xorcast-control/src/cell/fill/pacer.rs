@@ -15,6 +15,8 @@ use xorcast_proto::{
 pub(super) const ROUND_INTERVAL: Duration = Duration::from_millis(20);
 /// A report is overdue this long after one round trip and its round's airtime.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(30);
+/// The factor by which each round lowers [`Pacer::extra_delay`].
+const EXTRA_DELAY_DECAY: f64 = 0.98;
 /// Limits of the share of the configured rate.
 const RATE_SHARE_RANGE: (f64, f64) = (0.02, 0.95);
 /// Added to the share for each report that is not overdue.
@@ -37,6 +39,9 @@ pub(super) struct Pacer {
     piece_airtime_s: f64,
     turnaround_s: f64,
     control_rtt: Duration,
+    /// How much the round trips of the recent senders exceed `control_rtt`. Their orders reach the bus late, and then
+    /// delay those of nearer senders.
+    extra_delay: Duration,
     rate_share: f64,
     /// Airtime that the current round may still use. It is negative after a piece that takes longer than a round.
     credit_s: f64,
@@ -63,6 +68,7 @@ impl Pacer {
             piece_airtime_s: (piece_bytes / to_bytes_per_second(parameters.bus_mbit_s)).min(3600.0),
             turnaround_s: parameters.bus_turnaround_us / 1e6,
             control_rtt: parameters.control_rtt(),
+            extra_delay: Duration::ZERO,
             rate_share: RATE_SHARE_RANGE.1,
             credit_s: 0.0,
             round_airtime_s: 0.0,
@@ -124,7 +130,8 @@ impl Pacer {
         (self.credit_s / self.piece_airtime_s).ceil() as usize
     }
 
-    pub fn charge_order(&mut self, piece_count: usize) {
+    pub fn charge_order(&mut self, piece_count: usize, round_trip: Duration) {
+        self.extra_delay = self.extra_delay.max(round_trip.saturating_sub(self.control_rtt));
         let airtime_s = piece_count as f64 * self.piece_airtime_s + self.turnaround_s;
         self.credit_s -= airtime_s;
         self.round_airtime_s += airtime_s;
@@ -133,7 +140,8 @@ impl Pacer {
     /// Ends a round that has orders, and returns their tag. `last_sender` must be asked for its result.
     pub fn finish_round(&mut self, last_sender: PhoneId) -> RoundTag {
         let (index, airtime) = (self.next_index, Duration::from_secs_f64(self.round_airtime_s));
-        let overdue_at = self.round_started_at + self.control_rtt + airtime + MAX_QUEUE_DELAY;
+        let overdue_at = self.round_started_at + self.control_rtt + self.extra_delay + airtime + MAX_QUEUE_DELAY;
+        self.extra_delay = self.extra_delay.mul_f64(EXTRA_DELAY_DECAY);
         self.open_rounds.push_back(OpenRound { index, last_sender, overdue_at });
         self.next_index += 1;
         to_tag(index)
@@ -154,7 +162,7 @@ mod tests {
                 pacer.record_result(time, PhoneId(1), tag, OrderOutcome::Sent);
             }
             if pacer.start_round(now).is_some() {
-                pacer.charge_order(pacer.count_permitted_pieces());
+                pacer.charge_order(pacer.count_permitted_pieces(), pacer.control_rtt);
                 airtime_s += pacer.round_airtime_s;
                 if now > Timestamp(3_000_000) {
                     longest_queue = longest_queue.max(bus_idle_at - now);

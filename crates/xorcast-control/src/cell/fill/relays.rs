@@ -17,6 +17,16 @@ use crate::cell::context::Context;
 const FILL_SERIAL_FLAG: u64 = 1 << 63;
 /// The origin drops a fetch that it has not started within this time. All cells fetch a new clip at once.
 const GRANT_LIFETIME: Duration = Duration::from_secs(60);
+/// A pass ends with its last fetch, so a grant has only the pieces that its relay's link carries in this time.
+const FETCH_TIME_S: f64 = 2.0;
+/// The size of the grant that measures a link. A link that carries fewer pieces is the last choice.
+const UNMEASURED_GRANT_PIECES: usize = 16;
+
+/// Returns how many pieces a grant to `phone` may have.
+fn get_grant_limit(sharers: &Sharers, phone: PhoneId) -> usize {
+    let piece_rate = sharers.planner.get_link(phone).and_then(|link| link.piece_rate);
+    piece_rate.map_or(UNMEASURED_GRANT_PIECES, |rate| ((rate * FETCH_TIME_S) as usize).clamp(1, FILL_RELAY_PIECES))
+}
 
 struct Relay {
     content: ContentId,
@@ -47,11 +57,13 @@ impl Relays {
         self.0.entry(phone).or_insert(Relay { content, pieces, open_grant: None, granted_at: now, is_in_use: false });
     }
 
-    /// Forgets the fetches that will have no usable result.
+    /// Forgets the fetches that will have no usable result, or whose links have turned out too slow.
     pub fn remove_unavailable(&mut self, sharers: &Sharers) {
         self.0.retain(|&phone, relay| {
             relay.open_grant.is_none()
-                || (sharers.now < relay.granted_at + 2 * GRANT_LIFETIME && sharers.contains(phone))
+                || (sharers.now < relay.granted_at + 2 * GRANT_LIFETIME
+                    && sharers.contains(phone)
+                    && relay.pieces.len() <= 2 * get_grant_limit(sharers, phone))
         });
     }
 
@@ -107,20 +119,26 @@ impl Relays {
         });
     }
 
-    /// Divides `pieces` among those of `sharers` that were granted a fetch least recently. If too few are free, the
+    /// Divides `pieces` among those of `phones` that were granted a fetch least recently. If too few are free, the
     /// remaining pieces wait for a later pass.
     pub fn fetch_pieces(
         &mut self,
         context: &mut Context,
         content: ContentId,
-        pieces: &[PieceIndex],
-        mut sharers: Vec<PhoneId>,
+        mut pieces: &[PieceIndex],
+        sharers: &Sharers,
+        mut phones: Vec<PhoneId>,
     ) {
         let Some(version) = context.state.get_version(content).filter(|_| !pieces.is_empty()) else { return };
         let (now, encoding_hash) = (context.now, hash_encoding(&version.manifest.payload));
-        sharers.retain(|phone| self.0.get(phone).is_none_or(|relay| !relay.is_in_use && relay.open_grant.is_none()));
-        sharers.sort_by_cached_key(|phone| self.0.get(phone).map(|relay| relay.granted_at));
-        for (phone, pieces) in sharers.into_iter().zip(pieces.chunks(FILL_RELAY_PIECES)) {
+        phones.retain(|phone| self.0.get(phone).is_none_or(|relay| !relay.is_in_use && relay.open_grant.is_none()));
+        phones.sort_by_cached_key(|&phone| {
+            let is_slow = get_grant_limit(sharers, phone) < UNMEASURED_GRANT_PIECES;
+            (is_slow, self.0.get(&phone).map(|relay| relay.granted_at))
+        });
+        for phone in phones {
+            let count = pieces.len().min(get_grant_limit(sharers, phone));
+            let Some(pieces) = pieces.split_off(..count).filter(|pieces| !pieces.is_empty()) else { break };
             // A phone gets at most one grant at one time.
             let serial = GrantSerial(FILL_SERIAL_FLAG | now.0);
             let (piece_count, deadline) = (pieces.len() as u32, now + GRANT_LIFETIME);
