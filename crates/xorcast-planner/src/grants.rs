@@ -88,6 +88,8 @@ impl GrantIssuer {
                 deadline_rate * GRANT_TIME_S + f64::from(work.time_left_s < OUTCOME_TIME_S) * MIN_GRANT_PIECES;
             // The pieces that may be open, and those that count against that limit.
             let (window, used_count) = match work.class {
+                // The link sets the pace, and admission has booked its rate.
+                Class::Deadline if work.is_link_bound => (f64::INFINITY, 0.0),
                 Class::Deadline if self.advance_count > max_advance_count => continue,
                 Class::Deadline => (
                     (work.piece_count / work.time_left_s.max(1.0)).min(deadline_rate),
@@ -113,7 +115,8 @@ impl GrantIssuer {
                 let (mut work, count) = (*work, if is_probe { 1.0 } else { count });
                 work.is_relayed &= !is_probe;
                 let deferred_count = self.issue_work(now, cell, (&work, due_at), count as usize, outputs);
-                self.advance_count += f64::from(work.class == Class::Deadline) * (count - deferred_count as f64);
+                let is_paced = work.class == Class::Deadline && !work.is_link_bound;
+                self.advance_count += f64::from(is_paced) * (count - deferred_count as f64);
             }
         }
     }
@@ -156,12 +159,14 @@ impl GrantIssuer {
         let phone = fetcher.get_phone(cell);
         let link = cell.get_link(phone);
         let window = match link.piece_rate {
+            _ if work.is_link_bound => link.get_saturating_window(),
             None if work.is_link_required => return count,
             // Even the slowest link advances a request that has nothing else.
             _ if work.is_link_required || work.class == Class::Deadline => link.get_window(work.class).max(2.0),
             _ => link.get_window(work.class),
         };
         let free_count = (window - self.open.count_phone_pieces(phone, work.class)) as usize;
+        let count = if work.is_link_bound { count.min((window / 2.0) as usize) } else { count };
         let min_count = count.min(MIN_GRANT_PIECES.min(window / 2.0).ceil() as usize);
         if free_count >= min_count { count.min(free_count) } else { 0 }
     }

@@ -45,6 +45,8 @@ pub const OUTCOME_TIME_S: f64 = PREEMPTIBLE_LIFETIME.as_secs_f64() + GRANT_TIME_
 pub const MIN_GRANT_PIECES: f64 = 8.0;
 /// The pieces that a sharer loss would leave to the origin may exceed their even pace by this factor.
 const MAX_PACE_LAG: f64 = 1.6;
+/// Work is bound by its link from this share of what the link carries in time.
+const LINK_BOUND_SHARE: f64 = 0.95;
 /// A round serves at least this many transmissions of a tight playback time, because each obligation costs a ranking.
 const MIN_PLAYBACK_COUNT: usize = 16;
 
@@ -81,6 +83,8 @@ pub struct OriginWork {
     pub is_shortfall: bool,
     /// Whether no other phone could fetch them, so that even an unmeasured link must carry them.
     pub is_link_required: bool,
+    /// Whether the phone's link cannot carry more than this work in time, so that each moment of an idle link is lost.
+    pub is_link_bound: bool,
     /// Time until the origin must have sent them.
     pub time_left_s: f64,
     /// The airtime that relayed pieces need after that.
@@ -254,6 +258,7 @@ fn list_probes(demands: &[Demand], is_bus_loaded: bool) -> impl Iterator<Item = 
             is_relayed: false,
             is_shortfall: last.shortfall > 0.0,
             is_link_required: false,
+            is_link_bound: false,
             time_left_s: OUTCOME_TIME_S,
             airtime_s: 0.0,
             total_count: 0.0,
@@ -283,6 +288,10 @@ fn list_origin_work(
         let added_count = relayed_flows.raise_flow(demand.flow, relayed_count / demand.delivery_ratio);
         relayed_sum += added_count;
         total_count += added_count + direct_count;
+        let is_link_bound = class == Class::Deadline
+            && demand.link_deficit > 0.0
+            && direct_count >= LINK_BOUND_SHARE * (demand.piece_count - demand.link_deficit)
+            && (overflow_count > 0.0 || !demand.is_reachable);
         for (piece_count, is_relayed) in [(relayed_count, true), (direct_count, false)] {
             let airtime_s = f64::from(is_relayed) * relayed_sum / conditions.bus_rate;
             let (part, is_shortfall, time_left_s) =
@@ -294,6 +303,7 @@ fn list_origin_work(
                 is_relayed,
                 is_shortfall,
                 is_link_required: !demand.is_reachable,
+                is_link_bound: is_link_bound && !is_relayed,
                 time_left_s,
                 airtime_s,
                 total_count,
@@ -336,6 +346,7 @@ fn list_costly_work(cell: &Cell, demands: &[Demand]) -> impl Iterator<Item = Ori
             is_relayed: false,
             is_shortfall: false,
             is_link_required: false,
+            is_link_bound: false,
             time_left_s: f64::INFINITY,
             airtime_s: 0.0,
             total_count: 0.0,
