@@ -55,6 +55,8 @@ pub(crate) struct Fetch {
     pub query: FetchQuery,
     /// Whether the failover timeout has ended the fetch.
     pub has_timed_out: bool,
+    /// Whether the phone had no download of `content` when the fetch started.
+    pub is_for_other_phones: bool,
     authorization: Box<FetchAuthorization>,
     /// At most one for each origin.
     attempts: Vec<Attempt>,
@@ -76,6 +78,7 @@ impl Fetch {
             purpose,
             query,
             has_timed_out: false,
+            is_for_other_phones: false,
             authorization: Box::new(authorization),
             attempts: Vec::new(),
             origin: 0,

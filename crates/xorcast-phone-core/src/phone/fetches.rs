@@ -92,11 +92,12 @@ impl Phone {
         outputs: &mut Vec<Output>,
     ) {
         // A former planner's grants arrive when a partition heals. They would only load the origin.
-        let is_needed = self.link.get_planner() == Some(issuer)
-            && !pieces.is_empty()
-            && (self.is_sharing() || self.find_download(grant.payload.content).is_some());
+        let has_download = self.find_download(grant.payload.content).is_some();
+        let is_needed =
+            self.link.get_planner() == Some(issuer) && !pieces.is_empty() && (self.is_sharing() || has_download);
         let query = FetchQuery::Symbols { pieces, stripes: 0..self.config.geometry.stripe_count };
-        let fetch = Fetch::new(Purpose::Planned(issuer), FetchAuthorization::Grant(grant), query);
+        let mut fetch = Fetch::new(Purpose::Planned(issuer), FetchAuthorization::Grant(grant), query);
+        fetch.is_for_other_phones = !has_download;
         if is_needed && self.fetcher.count_fetches() < MAX_OPEN_FETCHES {
             self.fetcher.start_fetch(now, fetch, outputs);
         } else {
@@ -148,7 +149,7 @@ impl Phone {
         data: Bytes,
         outputs: &mut Vec<Output>,
     ) -> bool {
-        let fetch @ &Fetch { content, purpose, .. } = self.fetcher.get_fetch(index);
+        let fetch @ &Fetch { content, purpose, is_for_other_phones, .. } = self.fetcher.get_fetch(index);
         let FetchQuery::Symbols { stripes, .. } = &fetch.query else { return false };
         let piece_bytes = stripes.len() * self.config.geometry.symbol_bytes as usize;
         let Some(pieces) = fetch.list_chunk_pieces(offset, data.len(), piece_bytes) else { return false };
@@ -164,8 +165,9 @@ impl Phone {
             let previous_deficits = download.list_deficits();
             pieces.iter().filter(|_| is_planned).for_each(|&piece| download.granted_pieces.insert(piece));
             let unchecked_sender = (purpose == Purpose::Seek && !has_whole_pieces).then_some(self.config.phone);
-            let result = chunk.try_for_each(|(&piece, data)| {
-                download.append_origin_symbols(piece, stripes.clone(), data, unchecked_sender)
+            let result = chunk.try_for_each(|(&piece, data)| match is_for_other_phones {
+                true => download.append_relayed_piece(piece, data),
+                false => download.append_origin_symbols(piece, stripes.clone(), data, unchecked_sender),
             });
             let mut deficits = previous_deficits.into_iter().zip(download.list_deficits());
             is_deficit_cleared = deficits.any(|(previous, current)| previous > 0 && current == 0);
