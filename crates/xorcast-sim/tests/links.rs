@@ -90,11 +90,11 @@ fn slow_phone_without_a_radio_is_refused_or_served_in_time() {
 
 /// journal/bugs/slow-links-with-cell-fault.md
 #[test]
-#[should_panic(expected = "known bug: slow links with a cell's fault")]
 fn fault_of_a_cell_makes_no_request_late_on_unequal_links() {
-    let has_failed = [15000051, 15000060, 15000088, 15000128].into_par_iter().any(|seed| {
+    [15000051, 15000060, 15000088, 15000128].into_par_iter().for_each(|seed| {
         let options = GeneratorOptions::from_seeded_preset(Preset::RandomLinks, seed);
-        test_fault_schedule(&options, true).unwrap().is_some()
+        if let Some(report) = test_fault_schedule(&options, true).unwrap() {
+            panic!("seed {seed}:\n{report}");
+        }
     });
-    assert!(!has_failed, "known bug: slow links with a cell's fault make requests late");
 }

@@ -64,15 +64,18 @@ fn controls_change_only_their_own_part_of_the_files() {
 
 /// Checks a request at 0 s for 10 MB, which ends at `finish_s` with 8 MB from the origin.
 fn check_request(link_mbit_s: f64, outage_s: Option<f64>, finish_s: f64) -> Report {
+    let outage = outage_s.map(|time_s| Event { time_s, kind: EventKind::BusRate { cell: None, mbit_s: 0.0 } });
+    check_request_with_faults(link_mbit_s, outage, finish_s)
+}
+
+fn check_request_with_faults(link_mbit_s: f64, faults: impl IntoIterator<Item = Event>, finish_s: f64) -> Report {
     let demo = GeneratorOptions::from_preset(Preset::Demo);
     let options = GeneratorOptions { clip_count: 1, min_clip_mb: 10.0, max_clip_mb: 10.0, demand: 0.0, ..demo };
     let (mut workload, directory) = (generate_workload(&options).unwrap(), tempfile::tempdir().unwrap());
     workload.scenario.tolerated_cell_outages = Some(1);
-    (workload.phones[0].link_mbit_s, workload.phones[0].link_rtt_ms) = (Some(link_mbit_s), Some(500.0));
+    (workload.phones[0].link_mbit_s, workload.phones[0].link_rtt_ms) = (Some(link_mbit_s), Some(125.0));
     workload.events = vec![Event { time_s: 0.0, kind: EventKind::Request { phone: 0, clip: 0 } }];
-    workload
-        .events
-        .extend(outage_s.map(|time_s| Event { time_s, kind: EventKind::BusRate { cell: None, mbit_s: 0.0 } }));
+    workload.events.extend(faults);
     let (clip_id, hash, path) = (workload.clips[0].id.clone(), "hash".to_owned(), directory.path());
     let mut record = RequestRecord {
         phone_id: workload.phones[0].id,
@@ -103,6 +106,40 @@ fn late_request_is_outside_only_if_its_link_could_not_carry_the_remainder_of_a_l
         assert_eq!(report.are_late_requests_on_slow_links(), is_outside, "{report}");
         assert_eq!(report.get_envelope_excess().is_some(), is_outside, "{report}");
         assert_eq!(report.to_string().contains("1 of them lost their radio"), is_outside, "{report}");
+    }
+}
+
+#[test]
+fn remainder_after_a_partial_loss_includes_what_the_radio_still_delivers() {
+    // The link has 16 s for all 10 MB, which needs 5 Mbit/s.
+    for kind in [EventKind::BusRate { cell: None, mbit_s: 1.0 }, EventKind::BusLoss { cell: None, loss: 0.5 }] {
+        for (link_mbit_s, is_outside) in [(4.9, true), (5.1, false)] {
+            let report = check_request_with_faults(link_mbit_s, [Event { time_s: 2.0, kind }], 25.0);
+            assert_eq!(report.are_late_requests_on_slow_links(), is_outside, "{report}");
+        }
+    }
+}
+
+#[test]
+fn link_carries_nothing_while_its_phone_is_paused() {
+    // The link has 14.5 s for 8 MB, which needs 4.41 Mbit/s.
+    let outage = Event { time_s: 2.0, kind: EventKind::BusRate { cell: None, mbit_s: 0.0 } };
+    let pause = Event { time_s: 10.0, kind: EventKind::PhonePause { phone: 0 } };
+    let resume = Event { time_s: 11.5, kind: EventKind::PhoneResume { phone: 0 } };
+    for (link_mbit_s, is_outside) in [(4.4, true), (4.45, false)] {
+        let report = check_request_with_faults(link_mbit_s, [outage, pause, resume], 25.0);
+        assert_eq!(report.are_late_requests_on_slow_links(), is_outside, "{report}");
+    }
+}
+
+#[test]
+fn cell_has_lost_its_radio_only_if_no_sharer_is_running() {
+    let demo = GeneratorOptions::from_preset(Preset::Demo);
+    for (running_count, is_outside) in [(1, true), (100, false)] {
+        let pauses = (running_count..demo.cell_size as usize).map(|phone| EventKind::PhonePause { phone });
+        let faults = pauses.chain([EventKind::OptOut { phone: 0 }]).map(|kind| Event { time_s: 2.0, kind });
+        let report = check_request_with_faults(3.9, faults, 25.0);
+        assert_eq!(report.are_late_requests_on_slow_links(), is_outside, "{report}");
     }
 }
 

@@ -53,15 +53,29 @@ struct PhoneState {
     cell: Option<CellId>,
     is_sharing: bool,
     is_crashed: bool,
+    is_paused: bool,
     is_malicious: bool,
     loss: Option<f64>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RadioState {
+    Intact,
+    /// It has lost a part of its rate or of its frames.
+    Degraded,
+    /// It has no rate, or no sharer that is running.
+    Lost,
 }
 
 #[derive(Clone, Copy, Default)]
 struct CellState {
     phone_count: usize,
     sharer_count: usize,
+    /// The sharers that are not suspended.
+    running_sharer_count: usize,
     is_slow: bool,
+    /// Implies `is_slow`.
+    is_down: bool,
     is_lossy: bool,
 }
 
@@ -70,8 +84,14 @@ impl CellState {
         (share * self.phone_count as f64) as usize
     }
 
-    fn has_lost_radio(&self) -> bool {
-        self.is_slow || self.is_lossy || self.sharer_count == 0
+    fn get_radio_state(&self) -> RadioState {
+        if self.is_down || self.running_sharer_count == 0 {
+            RadioState::Lost
+        } else if self.is_slow || self.is_lossy {
+            RadioState::Degraded
+        } else {
+            RadioState::Intact
+        }
     }
 
     fn has_failed(&self, min_sharer_share: f64) -> bool {
@@ -101,6 +121,7 @@ impl<'a> VenueState<'a> {
             cell,
             is_sharing,
             is_crashed: false,
+            is_paused: false,
             is_malicious: false,
             loss: None,
         };
@@ -122,10 +143,12 @@ impl<'a> VenueState<'a> {
 
     /// Adds `phone` to its cell's counts if `change` is 1, and removes it if `change` is -1.
     fn count_phone(&mut self, phone: usize, change: isize) {
-        let PhoneState { cell: Some(cell), is_sharing, is_crashed, .. } = self.phones[phone] else { return };
+        let PhoneState { cell: Some(cell), is_sharing, is_crashed, is_paused, .. } = self.phones[phone] else { return };
         let cell = &mut self.cells[cell.0 as usize];
         cell.phone_count = cell.phone_count.strict_add_signed(change);
-        cell.sharer_count = cell.sharer_count.strict_add_signed(change * isize::from(is_sharing && !is_crashed));
+        let change = change * isize::from(is_sharing && !is_crashed);
+        cell.sharer_count = cell.sharer_count.strict_add_signed(change);
+        cell.running_sharer_count = cell.running_sharer_count.strict_add_signed(change * isize::from(!is_paused));
     }
 
     /// Returns the limit that the event itself exceeds, whatever the state after it.
@@ -150,7 +173,9 @@ impl<'a> VenueState<'a> {
                     |event| matches!(event.kind, BusRate { cell: other, mbit_s } if other == cell && is_full_rate(mbit_s)),
                 );
                 let is_slow = !is_full_rate(mbit_s) && !is_stall;
-                self.cells[get_indexes(cell)].iter_mut().for_each(|cell| cell.is_slow = is_slow);
+                for cell in &mut self.cells[get_indexes(cell)] {
+                    (cell.is_slow, cell.is_down) = (is_slow, is_slow && mbit_s == 0.0);
+                }
             }
             CoordinatorCrash { .. } | CoordinatorPause { .. } => self.stopped_replica_count += 1,
             CoordinatorPartition { .. } => self.partitioned_replica_count += 1,
@@ -172,7 +197,10 @@ impl<'a> VenueState<'a> {
         let state = &mut self.phones[phone];
         match kind {
             OptOut { .. } | OptIn { .. } => state.is_sharing = matches!(kind, OptIn { .. }),
-            PhoneCrash { .. } | PhoneRestart { .. } => state.is_crashed = matches!(kind, PhoneCrash { .. }),
+            PhoneCrash { .. } | PhoneRestart { .. } => {
+                (state.is_crashed, state.is_paused) = (matches!(kind, PhoneCrash { .. }), false)
+            }
+            PhonePause { .. } | PhoneResume { .. } => state.is_paused = matches!(kind, PhonePause { .. }),
             Move { cell, .. } => self.move_times.extend(state.cell.replace(cell).map(|_| time_s)),
             PhoneMalicious { .. } => {
                 self.malicious_count += usize::from(!std::mem::replace(&mut state.is_malicious, true))
@@ -261,23 +289,22 @@ pub(super) struct ExcessHistory {
     venue: Timeline<Option<(f64, Excess)>>,
     /// The opt-outs and crashes that leave each cell with too few sharers.
     sharer_losses: Vec<Vec<(f64, Excess)>>,
-    /// Whether each cell has lost part of its radio, or all of its sharers.
-    radio_losses: Vec<Timeline<bool>>,
+    radio_states: Vec<Timeline<RadioState>>,
 }
 
 impl ExcessHistory {
     pub fn new(workload: &Workload) -> Self {
         let mut state = VenueState::new(workload);
         let (mut venue, mut sharer_losses) = (Timeline::new(None), vec![Vec::new(); state.cells.len()]);
-        let mut radio_losses = Vec::from_iter(state.cells.iter().map(|cell| Timeline::new(cell.has_lost_radio())));
+        let mut radio_states = Vec::from_iter(state.cells.iter().map(|cell| Timeline::new(cell.get_radio_state())));
         for (index, &event) in workload.events.iter().enumerate() {
             let (time_s, later_events) = (event.time_s, &workload.events[index + 1..]);
             venue.push(time_s, state.apply_event(event, later_events).map(|excess| (time_s, excess)));
             if later_events.first().is_none_or(|next| next.time_s > time_s) {
                 venue.push(time_s, state.find_venue_excess(time_s).map(|excess| (time_s, excess)));
-                for (timeline, cell) in radio_losses.iter_mut().zip(&state.cells) {
-                    if timeline.get_value(time_s) != cell.has_lost_radio() {
-                        timeline.push(time_s, cell.has_lost_radio());
+                for (timeline, cell) in radio_states.iter_mut().zip(&state.cells) {
+                    if timeline.get_value(time_s) != cell.get_radio_state() {
+                        timeline.push(time_s, cell.get_radio_state());
                     }
                 }
             }
@@ -287,21 +314,21 @@ impl ExcessHistory {
                 sharer_losses[cell.0 as usize].extend(state.find_sharer_excess(cell).map(|excess| (time_s, excess)));
             }
         }
-        Self { venue, sharer_losses, radio_losses }
+        Self { venue, sharer_losses, radio_states }
     }
 
-    /// Returns the first time in `period` at which a request's phone, which is in `cells`, has lost its radio,
-    /// and whether it has a radio again before `finish_s`.
+    /// Returns the first time in `period` at which a request's phone, which is in `cells`, has lost a part of its
+    /// radio, and whether the radio can deliver anything between then and `finish_s`.
     pub fn find_radio_loss(&self, period: Range<f64>, finish_s: f64, cells: &Timeline<CellId>) -> Option<(f64, bool)> {
         let Range { start: start_s, end: end_s } = period;
-        let get_losses = |cell: CellId| &self.radio_losses[cell.0 as usize];
-        let changes = cells.list_values(start_s, finish_s).flat_map(|cell| get_losses(cell).list_change_times());
+        let get_states = |cell: CellId| &self.radio_states[cell.0 as usize];
+        let changes = cells.list_values(start_s, finish_s).flat_map(|cell| get_states(cell).list_change_times());
         let times = changes.chain(cells.list_change_times()).chain([start_s]);
-        let (loss_times, other_times): (Vec<_>, Vec<_>) = times
-            .filter(|time_s| (start_s..finish_s).contains(time_s))
-            .partition(|&time_s| get_losses(cells.get_value(time_s)).get_value(time_s));
-        let loss_s = loss_times.into_iter().reduce(f64::min).filter(|&time_s| time_s < end_s)?;
-        Some((loss_s, other_times.iter().any(|&time_s| time_s > loss_s)))
+        let times = Vec::from_iter(times.filter(|time_s| (start_s..finish_s).contains(time_s)));
+        let get_state = |time_s| get_states(cells.get_value(time_s)).get_value(time_s);
+        let loss_times = times.iter().copied().filter(|&time_s| get_state(time_s) != RadioState::Intact);
+        let loss_s = loss_times.reduce(f64::min).filter(|&time_s| time_s < end_s)?;
+        Some((loss_s, times.iter().any(|&time_s| time_s >= loss_s && get_state(time_s) != RadioState::Lost)))
     }
 
     /// Describes a limit that is exceeded between `start_s` and `end_s` for a request whose phone is in `cells`.

@@ -1,6 +1,9 @@
 //! The phones' links: their rate caps, and the late requests that lost their radio on too slow a link.
 
+use std::ops::Range;
+
 use rustc_hash::FxHashMap;
+use xorcast_proto::timing::HANDSHAKE_ROUND_TRIPS;
 use xorcast_proto::to_bytes_per_second;
 
 use super::requests::RequestSummary;
@@ -33,19 +36,22 @@ pub(super) fn check_link_rates(workload: &Workload, summaries: &[RequestSummary]
 }
 
 /// Returns whether the link of `late`'s phone, whose radio failed at `loss_s`, could not carry what the phone then
-/// lacked by `late.due_s`. `requests` has each of that phone's requests and plays, with its readable bytes at `loss_s`.
+/// lacked by `late.due_s`. `requests` has each of that phone's requests and plays, with its readable bytes at `loss_s`,
+/// and `pauses` has its pauses.
 pub(super) fn exceeds_link<'a>(
     workload: &Workload,
     late: &RequestSummary,
     loss_s: f64,
-    has_radio_returned: bool,
+    can_radio_deliver: bool,
+    pauses: &[Range<f64>],
     requests: impl Iterator<Item = (&'a RequestSummary<'a>, u64)>,
 ) -> bool {
     let Some(mbit_s) = workload.phones[late.phone].link_mbit_s else { return false };
     let is_due = |other: &RequestSummary| {
         other.start_s + workload.scenario.deadline_s <= late.due_s && other.record.finished_at_s > Some(loss_s)
     };
-    // The records have no time for each byte, so the remainder is the smaller of two upper bounds.
+    // The records have no time for each byte, so the remainder is the smaller of two upper bounds. The origin's bytes
+    // are one only if the radio has delivered nothing since the loss.
     let count_remaining_bytes = |(summary, readable_bytes): (&RequestSummary, u64)| {
         let size_bytes = workload.get_rendition_size(summary.clip, summary.record.rendition) as f64;
         let bytes = summary.record.get_source_bytes();
@@ -57,7 +63,7 @@ pub(super) fn exceeds_link<'a>(
         };
         let uncached_share = (1.0 - bytes.cache as f64 / size_bytes).max(0.0);
         let unreadable_bytes = (due_bytes - readable_bytes as f64).max(0.0) * uncached_share;
-        if has_radio_returned || summary.is_abandoned && summary.play.is_some() {
+        if can_radio_deliver || summary.is_abandoned && summary.play.is_some() {
             unreadable_bytes
         } else {
             unreadable_bytes.min(bytes.origin as f64)
@@ -65,8 +71,12 @@ pub(super) fn exceeds_link<'a>(
     };
     let due_requests = requests
         .filter(|(other, _)| (other.record.outcome == Outcome::Completed || other.play.is_some()) && is_due(other));
-    // Until a stall has lasted `tolerated_stall_s`, nothing shows that the radio is lost.
-    let first_byte_s = loss_s + workload.scenario.tolerated_stall_s + workload.get_round_trip_s(late.phone);
-    let duration_s = (late.due_s - first_byte_s).max(0.0);
+    // Until a stall has lasted `tolerated_stall_s`, nothing shows that the radio is lost. The phone then connects.
+    let network_time_s = f64::from(HANDSHAKE_ROUND_TRIPS + 1) * workload.get_round_trip_s(late.phone);
+    let first_byte_s = loss_s + workload.scenario.tolerated_stall_s + network_time_s;
+    // A paused phone reads nothing. A longer pause extends the deadline instead.
+    let overlaps = pauses.iter().map(|pause| (pause.end.min(late.due_s) - pause.start.max(first_byte_s)).max(0.0));
+    let paused_s = overlaps.sum::<f64>().min(workload.scenario.tolerated_stall_s);
+    let duration_s = (late.due_s - first_byte_s - paused_s).max(0.0);
     due_requests.map(count_remaining_bytes).sum::<f64>() > to_bytes_per_second(mbit_s) * duration_s
 }
