@@ -14,13 +14,19 @@ use crate::phones::PhoneSlot;
 use crate::relays::{LinkGrade, RelayQuery, has_relay, lacks_fast_relays};
 use crate::request::{Request, RequestSlot};
 use crate::schedule::{
-    CellSchedule, Class, GRANT_TIME_S, MIN_GRANT_PIECES, OUTCOME_TIME_S, OriginWork, PREEMPTIBLE_LIFETIME,
+    CellSchedule, Class, GRANT_TIME_S, MIN_GRANT_PIECES, MIN_RELAY_TIME_S, OUTCOME_TIME_S, OriginWork,
+    PREEMPTIBLE_LIFETIME,
 };
 use crate::segments::Part;
+use crate::weights::PACING_BACKLOG_SHARE;
 use crate::{PlannerOutput, bits};
 
 /// Pieces can be broadcast only when their grant ends, so a relayed grant lasts this long at the cell's origin share.
 const RELAY_GRANT_S: f64 = 0.15;
+/// Only work that is due later than this waits for its requester's link, so that a relay still has two attempts.
+const MIN_WAITING_TIME_S: f64 = 2.0 * OUTCOME_TIME_S + MIN_RELAY_TIME_S;
+/// A first grant has measured a link within this time after its handshake, unless the link is very slow.
+const MEASUREMENT_TIME: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug)]
 enum Fetcher {
@@ -78,7 +84,9 @@ impl GrantIssuer {
         self.advance_count =
             (self.advance_count - deadline_rate * elapsed_s).clamp(0.0, deadline_rate + MIN_GRANT_PIECES);
         for work in &schedule.origin_work {
-            if !cell.requests[work.part.request].is_reporting(now) {
+            if !cell.requests[work.part.request].is_reporting(now)
+                || (schedule.backlog_share > PACING_BACKLOG_SHARE && should_wait_for_own_link(now, cell, work))
+            {
                 continue;
             }
             let due_at =
@@ -267,6 +275,12 @@ impl GrantIssuer {
         // The origin serves each priority in the order of these times.
         let expires_at = due_at.clamp(now + PREEMPTIBLE_LIFETIME / 2, now + PREEMPTIBLE_LIFETIME);
         let (priority, deadline) = match work.class {
+            // Its link needs the time after the grant for the remaining pieces.
+            Class::Deadline if work.is_link_bound => {
+                let (remaining_count, time_left_s) = (cell.requests[slot].sum_remaining(), work.time_left_s.max(0.0));
+                let link_time_s = cell.get_link(phone).piece_rate.map_or(time_left_s, |rate| remaining_count / rate);
+                (Priority::Rescue, request_deadline - Duration::from_secs_f64(link_time_s.min(time_left_s)))
+            }
             Class::Deadline => (Priority::Rescue, request_deadline - Duration::from_secs_f64(work.airtime_s)),
             Class::Playback => (Priority::Playback, expires_at),
             Class::Spare if work.is_shortfall => (Priority::Spare, now + PREEMPTIBLE_LIFETIME / 2),
@@ -300,6 +314,21 @@ impl GrantIssuer {
             request_deadline,
         });
     }
+}
+
+/// Returns whether the relays should leave `work` for now, because its only requester's link may yet carry it.
+/// A relayed piece costs the origin as much as a direct one, and a plain transmission too.
+fn should_wait_for_own_link(now: Timestamp, cell: &Cell, work: &OriginWork) -> bool {
+    let request = &cell.requests[work.part.request];
+    let link = cell.get_link(request.phone);
+    let is_measuring = link.piece_rate.is_none() && now < request.listens_at + MEASUREMENT_TIME + 4 * link.round_trip;
+    work.is_relayed
+        && cell.clips[request.clip].requesters.len() == 1
+        && match work.class {
+            Class::Deadline => is_measuring && work.time_left_s > MIN_WAITING_TIME_S,
+            Class::Playback => false,
+            Class::Spare => is_measuring || work.time_left_s > MIN_WAITING_TIME_S,
+        }
 }
 
 /// Returns the active requests for the clip of `part` that lack pieces of its segment.

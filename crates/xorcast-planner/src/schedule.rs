@@ -22,6 +22,7 @@
 
 use std::time::Duration;
 
+use rustc_hash::FxHashSet;
 use xorcast_admission::time_budget::{FAULT_GAP_S, get_usable_time_s};
 use xorcast_admission::{Conditions, Demand, Envelope, FlowMaxima, Scenario, Work, compute_schedule, group_by_request};
 
@@ -148,6 +149,7 @@ impl CellSchedule {
         let (origin_demands, origin_counts): (Vec<_>, Vec<_>) =
             demands.iter().zip(overflow_counts.clone()).map(add_unconfirmed_pieces).unzip();
         let mut origin_work = list_origin_work(conditions, Class::Deadline, &origin_demands, origin_counts.into_iter());
+        extend_link_bound_work(cell, &mut origin_work);
         let mut by_deadline = demands.clone();
         for (demand, overflow_count) in by_deadline.iter_mut().zip(overflow_counts) {
             if demand.time_left_s > OUTCOME_TIME_S {
@@ -303,7 +305,7 @@ fn list_origin_work(
                 is_relayed,
                 is_shortfall,
                 is_link_required: !demand.is_reachable,
-                is_link_bound: is_link_bound && !is_relayed,
+                is_link_bound,
                 time_left_s,
                 airtime_s,
                 total_count,
@@ -312,6 +314,23 @@ fn list_origin_work(
         }
     }
     works
+}
+
+/// Marks all direct work of a phone as link-bound if some is, so that its requests use the link in deadline order.
+/// After the loss of a radio, so does that of a link that is unmeasured or needs half of its time, because a takeover
+/// or a busy origin could take the remainder.
+fn extend_link_bound_work(cell: &Cell, works: &mut [OriginWork]) {
+    let is_bound = |work: &&OriginWork| {
+        let request = &cell.requests[work.part.request];
+        let is_tight = |rate| 2.0 * request.sum_remaining() > rate * work.time_left_s;
+        work.is_link_bound
+            || (work.is_link_required
+                && cell.is_on_bus(request)
+                && cell.get_link(request.phone).piece_rate.is_none_or(is_tight))
+    };
+    let get_phone = |work: &OriginWork| cell.requests[work.part.request].phone;
+    let phones: FxHashSet<_> = works.iter().filter(is_bound).map(get_phone).collect();
+    works.iter_mut().for_each(|work| work.is_link_bound = !work.is_relayed && phones.contains(&get_phone(work)));
 }
 
 /// Lists what players need from the origin, and then the rest of what no sharer holds.
