@@ -13,7 +13,7 @@ use crate::cell::Cell;
 use crate::flow::Flow;
 use crate::relays::has_relay;
 use crate::request::{MIN_MEASURED_RATIO, RequestSlot};
-use crate::schedule::{GRANT_TIME_S, MIN_GRANT_PIECES};
+use crate::schedule::GRANT_TIME_S;
 use crate::weights::{estimate_price, estimate_receiver_count};
 
 /// The bus is not counted on for a receiver whose delivery ratio is below this share of the cell's.
@@ -24,8 +24,6 @@ pub const MIN_DELIVERY_RATIO: f64 = 0.2;
 const RELAY_MARGIN: f64 = 0.12;
 /// A supply is short unless it exceeds the expected need by this factor.
 const SUPPLY_MARGIN: f64 = 1.02;
-/// An unmeasured link can be far slower than the cell's others, so relays fetch what is due within this time.
-const MIN_UNMEASURED_TIME_S: f64 = 6.0;
 
 impl Cell {
     /// Returns the delivery ratio below which the bus is not counted on. Admission counts on the configured ratio, so
@@ -61,11 +59,14 @@ impl Cell {
             let (request, clip) = (&self.requests[slot], &self.clips[self.requests[slot].clip]);
             let airtime_price = estimate_price(self, clip, self.requests.len() as f64);
             let (link, time_left_s) = (self.get_link(request.phone), delivery_deadline.seconds_since(start));
-            let piece_rate = self.estimate_piece_rate(request.phone);
+            let is_reachable = is_bus_usable && self.is_on_bus(request) && request.delivery_ratio >= min_delivery_ratio;
+            let link_count = match is_reachable {
+                true => self.count_reliable_pieces(request, get_origin_time_s(time_left_s)),
+                false => self.estimate_piece_rate(request.phone) * get_origin_time_s(time_left_s),
+            };
             let remaining_count: f64 = segments.clone().map(|segment| request.estimate_remaining(segment)).sum();
             let link_load = link_loads.entry(request.phone).or_default();
-            let free_count = piece_rate * get_origin_time_s(time_left_s) - *link_load;
-            let link_share = (free_count / remaining_count.max(1.0)).clamp(0.0, 1.0);
+            let link_share = ((link_count - *link_load) / remaining_count.max(1.0)).clamp(0.0, 1.0);
             *link_load += f64::from(is_included(slot)) * link_share * remaining_count;
             // A phone that never has a bus could not measure its link without an acceptance.
             let is_link_limit_known =
@@ -116,7 +117,7 @@ impl Cell {
                     demands.push(direct.without_work());
                     continue;
                 }
-                if !is_bus_usable || !self.is_on_bus(request) || request.delivery_ratio < min_delivery_ratio {
+                if !is_reachable {
                     demands.push(direct);
                     continue;
                 }
@@ -131,11 +132,7 @@ impl Cell {
                 let is_supply_short = f64::from(supply) * direct.delivery_ratio < piece_count * SUPPLY_MARGIN;
                 let direct = Demand { is_supply_short, ..direct };
                 let fetch_time_s = (direct.due_in_s - link.round_trip.as_secs_f64()).max(GRANT_TIME_S / 2.0);
-                let can_use_link =
-                    link.piece_rate.is_some() || piece_rate.is_infinite() || direct.due_in_s > MIN_UNMEASURED_TIME_S;
-                // The link can have the grant ahead that has measured it.
-                let timely_count = f64::from(can_use_link)
-                    * (piece_rate * fetch_time_s - fetched_counts[slot] - MIN_GRANT_PIECES).max(0.0);
+                let timely_count = (self.count_reliable_pieces(request, fetch_time_s) - fetched_counts[slot]).max(0.0);
                 let demand = self.apply_supply(direct, requester_counts[request.clip], supply.into(), timely_count);
                 fetched_counts[slot] += demand.piece_count - demand.bus_piece_count;
                 demands.push(demand);

@@ -116,7 +116,9 @@ impl GrantIssuer {
             let count = missing_count.min((window - used_count).ceil());
             if count >= 1.0 && count >= missing_count.min(MIN_GRANT_PIECES.max(window / 4.0)) {
                 // Failed deadline grants are not refunded, so single pieces find the end of an outage.
-                let is_probe = work.class == Class::Deadline && cell.requests[work.part.request].has_failed_grant;
+                let request = &cell.requests[work.part.request];
+                let is_for_relay = work.is_relayed && request.allowances.relay > 0 && has_relay(cell, request.clip);
+                let is_probe = work.class == Class::Deadline && request.has_failed_grant && !is_for_relay;
                 if is_probe && self.open.has_deadline_grant(work.part.request) {
                     continue;
                 }
@@ -190,9 +192,9 @@ impl GrantIssuer {
         grant_count: usize,
     ) -> Option<Fetcher> {
         let slot = work.part.request;
-        let Request { clip, phone, allowances, .. } = cell.requests[slot];
-        let is_link_sufficient =
-            work.piece_count <= cell.estimate_piece_rate(phone) * (work.time_left_s / 2.0).max(GRANT_TIME_S / 2.0);
+        let request @ &Request { clip, allowances, .. } = &cell.requests[slot];
+        let time_s = (work.time_left_s / 2.0).max(GRANT_TIME_S / 2.0);
+        let is_link_sufficient = work.piece_count <= cell.count_reliable_pieces(request, time_s);
         if allowances.relay <= 0 || (is_link_sufficient && iterate_waiting_requests(cell, work.part).count() <= 1) {
             return Some(Fetcher::Requester(slot));
         }
@@ -220,7 +222,7 @@ impl GrantIssuer {
         });
         fetcher.or_else(|| {
             // Admission has booked one copy for all requesters, so only preemptible work may cost a copy for each.
-            let must_wait = work.class == Class::Deadline && has_relay(cell, clip);
+            let must_wait = (work.class == Class::Deadline || !is_link_sufficient) && has_relay(cell, clip);
             (!must_wait).then_some(Fetcher::Requester(slot))
         })
     }

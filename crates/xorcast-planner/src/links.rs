@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use crate::cell::Cell;
 use crate::phones::PhoneSlot;
-use crate::schedule::{Class, GRANT_TIME_S, MIN_GRANT_PIECES};
+use crate::request::Request;
+use crate::schedule::{Class, GRANT_TIME_S, MIN_GRANT_PIECES, OUTCOME_TIME_S};
 
 /// The share of a measured rate that the schedule counts on. A phone reports no change of less than a fifth.
 const USABLE_RATE_SHARE: f64 = 0.8;
@@ -14,6 +15,8 @@ const USABLE_RATE_SHARE: f64 = 0.8;
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
 /// The window for deadline grants lasts this long beyond the round trip, because they can wait at the origin.
 const DEADLINE_WINDOW_S: f64 = 1.0;
+/// Within a shorter time, an unmeasured link counts as one of the cell's slowest, because nothing could correct an error.
+const MIN_UNMEASURED_TIME_S: f64 = 6.0;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Link {
@@ -55,8 +58,27 @@ impl Cell {
 
     /// Returns the usable pieces per second that the schedule expects of `phone`.
     pub fn estimate_piece_rate(&self, phone: PhoneSlot) -> f64 {
-        let rate = self.phones[phone].downlink_bytes_per_second.or(self.phones.get_slow_downlink_rate());
+        let rate = self.phones[phone]
+            .downlink_bytes_per_second
+            .or(self.phones.get_slow_downlink_rates().map(|rates| rates[0]));
         rate.map_or(f64::INFINITY, |rate| self.to_piece_rate(rate))
+    }
+
+    /// Returns how many pieces to leave to the link of `request` within `time_s`, if the bus and relays can replace it.
+    pub fn count_reliable_pieces(&self, request: &Request, time_s: f64) -> f64 {
+        let rate = match (self.phones[request.phone].downlink_bytes_per_second, self.phones.get_slow_downlink_rates()) {
+            _ if request.has_failed_grant => 0.0,
+            (None, Some([_, rate])) if time_s < MIN_UNMEASURED_TIME_S => self.to_piece_rate(rate),
+            _ => self.estimate_piece_rate(request.phone),
+        };
+        // The link can have the grant ahead that has measured it.
+        (rate * time_s - MIN_GRANT_PIECES).max(0.0)
+    }
+
+    /// Returns whether an unmeasured link of the cell could need more than [`OUTCOME_TIME_S`] for its first grant.
+    pub fn has_slow_links(&self) -> bool {
+        let is_slow = |[_, rate]: [u64; 2]| self.to_piece_rate(rate) * OUTCOME_TIME_S < MIN_GRANT_PIECES;
+        self.phones.get_slow_downlink_rates().is_some_and(is_slow)
     }
 
     fn to_piece_rate(&self, bytes_per_second: u64) -> f64 {

@@ -2,6 +2,7 @@
 
 use rustc_hash::FxHashMap;
 use xorcast_admission::Demand;
+use xorcast_proto::timing::HANDSHAKE_ROUND_TRIPS;
 use xorcast_proto::{GrantSerial, PieceIndex, RequestId, Timestamp};
 
 use crate::bits;
@@ -44,6 +45,16 @@ impl OpenGrant {
         self.work.class == Class::Deadline || !self.is_overdue(now)
     }
 
+    /// Returns whether the phone's link has turned out too slow for the pieces, or has not even yielded a measurement.
+    fn is_link_too_slow(&self, now: Timestamp, cell: &Cell) -> bool {
+        let link = cell.get_link(self.phone);
+        let time_s = OUTCOME_TIME_S + link.round_trip.as_secs_f64();
+        match link.piece_rate {
+            Some(rate) => self.pieces.len() as f64 > rate * time_s,
+            None => self.is_overdue(now - (HANDSHAKE_ROUND_TRIPS + 2) * link.round_trip) && cell.has_slow_links(),
+        }
+    }
+
     fn is_overdue(&self, now: Timestamp) -> bool {
         now.seconds_since(self.issued_at) >= OUTCOME_TIME_S
     }
@@ -66,12 +77,8 @@ impl OpenGrants {
     /// Gives up on the relays that have used half of the requester's time, or whose links have turned out too slow.
     pub fn remove_stale_relays(&mut self, now: Timestamp, cell: &Cell) {
         self.grants.retain(|grant| {
-            let is_slow = |rate| {
-                grant.pieces.len() as f64
-                    > rate * (OUTCOME_TIME_S + cell.get_link(grant.phone).round_trip.as_secs_f64())
-            };
             let has_time = now - grant.issued_at < grant.request_deadline - now;
-            grant.request.is_some() || (has_time && !cell.get_link(grant.phone).piece_rate.is_some_and(is_slow))
+            grant.request.is_some() || (has_time && !grant.is_link_too_slow(now, cell))
         });
     }
 
@@ -112,7 +119,9 @@ impl OpenGrants {
         }
         let request = &cell.requests[work.part.request];
         let count_useful = |grant: &OpenGrant| {
-            if grant.work.is_relayed && grant.is_fetched_for(work.part) {
+            if grant.request.is_some() && grant.is_link_too_slow(now, cell) {
+                0
+            } else if grant.work.is_relayed && grant.is_fetched_for(work.part) {
                 grant.pieces.len()
             } else if grant.work.part.segment == work.part.segment
                 && grant.deadline <= request.get_deadline(work.part.segment)

@@ -66,8 +66,8 @@ pub struct PhoneTable {
     round_trip: Duration,
     /// Of all phones, at `quantiles_updated_at`.
     median_round_trip: Duration,
-    /// The lowest decile of the measured rates, at the same time.
-    slow_downlink_rate: Option<u64>,
+    /// The lowest decile and the lowest percentile of the measured rates, at the same time.
+    slow_downlink_rates: Option<[u64; 2]>,
     quantiles_updated_at: Timestamp,
 }
 
@@ -85,7 +85,7 @@ impl Default for PhoneTable {
             are_leases_required: false,
             round_trip: Duration::ZERO,
             median_round_trip: Duration::ZERO,
-            slow_downlink_rate: None,
+            slow_downlink_rates: None,
             quantiles_updated_at: Timestamp(0),
         }
     }
@@ -219,9 +219,9 @@ impl PhoneTable {
         self.median_round_trip
     }
 
-    /// Returns the bytes per second that nine in ten measured links reach.
-    pub fn get_slow_downlink_rate(&self) -> Option<u64> {
-        self.slow_downlink_rate
+    /// Returns the bytes per second that 90% and that 99% of the measured links reach.
+    pub fn get_slow_downlink_rates(&self) -> Option<[u64; 2]> {
+        self.slow_downlink_rates
     }
 
     fn update_link_quantiles(&mut self, now: Timestamp) {
@@ -229,8 +229,9 @@ impl PhoneTable {
             return;
         }
         let mut rates = Vec::from_iter(self.phones.iter().filter_map(|(_, phone)| phone.downlink_bytes_per_second));
-        let index = rates.len() / 10;
-        self.slow_downlink_rate = (!rates.is_empty()).then(|| *rates.select_nth_unstable(index).1);
+        let indexes = [rates.len() / 10, rates.len() / 100];
+        self.slow_downlink_rates =
+            (!rates.is_empty()).then(|| indexes.map(|index| *rates.select_nth_unstable(index).1));
         let mut round_trips = Vec::from_iter(self.phones.iter().map(|(_, phone)| phone.round_trip));
         let median = *round_trips.select_nth_unstable(self.phones.len() / 2).1;
         let min_limit = median.min(self.median_round_trip) + MAX_EXTRA_ROUND_TRIP;

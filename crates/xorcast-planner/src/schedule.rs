@@ -281,7 +281,7 @@ fn list_origin_work(
         let has_time = class != Class::Deadline || demand.time_left_s > MIN_RELAY_TIME_S || demand.link_deficit > 0.0;
         let (relayed_count, direct_count) = match has_time && demand.is_reachable {
             true if demand.is_shortfall_relayed => ((demand.shortfall - overflow_count).max(0.0), overflow_count),
-            true if demand.count_relayed_pieces() >= 1.0 => {
+            true if demand.count_relayed_pieces() >= (demand.shortfall / 2.0).clamp(f64::EPSILON, 1.0) => {
                 let relayed_count = demand.count_relayed_pieces();
                 ((relayed_count - overflow_count).max(0.0), overflow_count + demand.shortfall - relayed_count)
             }
