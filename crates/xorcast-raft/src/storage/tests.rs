@@ -172,7 +172,9 @@ fn database_in_use_or_of_another_cluster_or_version_is_refused() {
     assert_error(open_as(IDENTITY), "already open");
     drop(log_store);
     assert_error(open_as(ClusterIdentity { key_hash: [8; 32], ..IDENTITY }), "another coordinator key");
-    assert_error(open_as(ClusterIdentity { replica_count: 5, ..IDENTITY }), "3 replicas; the configuration has 5");
+    assert_error(open_as(ClusterIdentity { replica_count: 1, ..IDENTITY }), "3 replicas; the configuration has 1");
+    drop(open_as(ClusterIdentity { replica_count: 5, ..IDENTITY }).unwrap());
+    assert_error(open_as(IDENTITY), "5 replicas; the configuration has 3");
 
     let database = redb::Database::open(directory.path().join(DATABASE_FILE)).unwrap();
     let transaction = database.begin_write().unwrap();
