@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
@@ -50,6 +50,8 @@ pub struct RaftNode<A: Application> {
     pub(crate) history: Arc<Mutex<TermHistory>>,
     /// The application has the state that it had before the restart.
     pub(crate) is_loaded: watch::Sender<bool>,
+    /// The number of voters of the state that has been applied before Raft starts.
+    pub(crate) loaded_voter_count: AtomicUsize,
     /// Set once the floors of [`crate::recovery_plan`] are known.
     pub(crate) raft: SetOnce<Raft<A>>,
     /// Present until this replica's log has reached it.
@@ -105,6 +107,7 @@ impl<A: Application> RaftNode<A> {
             files,
             history: Arc::default(),
             is_loaded: watch::Sender::default(),
+            loaded_voter_count: AtomicUsize::default(),
             raft: SetOnce::new(),
             log_floor: Mutex::default(),
             verified_vote: Mutex::default(),
@@ -248,6 +251,7 @@ impl<A: Application> RaftNode<A> {
                 .apply_entries(self.log_store.clone().try_get_log_entries(first_index..=committed.index).await?)
                 .await?;
         }
+        self.loaded_voter_count.store(machine.count_voters(), Ordering::Relaxed);
         self.is_loaded.send_replace(true);
         Ok(machine)
     }

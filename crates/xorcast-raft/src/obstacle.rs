@@ -6,6 +6,8 @@ use xorcast_proto::ReplicaIndex;
 pub enum Obstacle {
     #[error("waiting for replica {0}, to check a data directory that is new or from before a reboot")]
     AbsentReplica(ReplicaIndex),
+    #[error("waiting for replica {0}, because all replicas must answer before the added ones get a vote")]
+    AbsentReplicaAtGrowth(ReplicaIndex),
     #[error("waiting for origin {0}, whose log archive can have confirmed writes that the running replicas lack")]
     AbsentOrigin(usize),
     #[error("waiting for origin {0}, because no replica has state and its log archive can have that of this cluster")]
@@ -26,6 +28,10 @@ impl Obstacle {
             Self::AbsentReplica(index) => format!(
                 "Start replica {index}. If its host or disk is lost, start it elsewhere under the same address with an \
                  empty data directory"
+            ),
+            Self::AbsentReplicaAtGrowth(index) => format!(
+                "Start replica {index} with the current cluster.toml, of which latest-cluster.toml in an earlier replica's \
+                 data directory is a copy. To correct its address, run `xorcast restore`"
             ),
             Self::AbsentOrigin(index) => format!(
                 "Start origin {index}. If its host or disk is lost, start it elsewhere under the same address with an \

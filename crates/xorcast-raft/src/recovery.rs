@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use openraft::async_runtime::WatchReceiver;
 use openraft::{EntryPayload, Membership};
 use tokio::time::{Instant, sleep, timeout};
 use xorcast_archive::{ArchiveStatus, Generation, fetch_log, fetch_status, raise_timeline};
@@ -99,6 +100,7 @@ impl<A: Application> RaftNode<A> {
                         return Ok(false);
                     }
                 }
+                Step::AddVoters => self.add_voters().await?,
                 Step::Start { floor } => return self.adopt_floor(floor).await.map(|()| true),
             }
             sleep(POLL_INTERVAL).await;
@@ -122,6 +124,8 @@ impl<A: Application> RaftNode<A> {
             restore: self.restore_files.get_summary(),
             marker: self.restore_files.get_marker(),
             config_revision: self.config_revision,
+            replica_count: self.network.count_replicas(),
+            voter_count: self.count_voters(),
         }
     }
 
@@ -163,7 +167,10 @@ impl<A: Application> RaftNode<A> {
         let fetch_position = async |index: usize| {
             let client = Some(self.network.create_client(ReplicaIndex(index as u8))).filter(|_| index != own_index)?;
             let result = client.send_request::<ReplicaPosition>(Request::GetPosition).await;
-            result.inspect_err(|error| tracing::debug!(replica = index, %error, "cannot read the position")).ok()
+            let result =
+                result.inspect_err(|error| tracing::debug!(replica = index, %error, "cannot read the position"));
+            // A replica that has not restarted with the added ones can still commit among the earlier voters.
+            result.ok().filter(|position| position.replica_count >= self.network.count_replicas())
         };
         let mut replicas = join_all((0..self.network.count_replicas()).map(fetch_position)).await;
         for ReplicaPosition { lineage: other, .. } in replicas.iter().flatten() {
@@ -214,10 +221,29 @@ impl<A: Application> RaftNode<A> {
             self.replace_log(machine).await
         } else {
             // `Raft::initialize` appends the same entry, but requires term 0.
-            let voter_ids = (0..self.network.count_replicas() as u64).collect();
-            let payload = EntryPayload::Membership(Membership::new_with_defaults(vec![voter_ids], []));
-            let entry = Entry { log_id: LogId::new(leader_id, 0), payload };
-            self.log_store.commit_mutations(vec![Mutation::Append(vec![entry])]).await
+            self.log_store.commit_mutations(vec![self.build_membership(LogId::new(leader_id, 0))]).await
+        }
+    }
+
+    /// The entry has this replica's node ID and the timeline's first term, so no other entry has its log ID.
+    async fn add_voters(&self) -> io::Result<()> {
+        tracing::info!(replica_count = self.network.count_replicas(), "adding the new replicas to the voters");
+        let (vote, log) = (Vote::new(self.get_timeline(), self.get_own_index() as u64), self.log_store.get_state());
+        let log_id = LogId::new(vote.leader_id, log.last_log_id.map_or(0, |log_id| log_id.index + 1));
+        let vote = (Some(vote) > log.vote).then_some(Mutation::SaveVote(vote));
+        self.log_store.commit_mutations(vote.into_iter().chain([self.build_membership(log_id)]).collect()).await
+    }
+
+    fn build_membership(&self, log_id: LogId) -> Mutation {
+        let voter_ids = (0..self.network.count_replicas() as u64).collect();
+        let payload = EntryPayload::Membership(Membership::new_with_defaults(vec![voter_ids], []));
+        Mutation::Append(vec![Entry { log_id, payload }])
+    }
+
+    fn count_voters(&self) -> usize {
+        match self.raft.get() {
+            Some(raft) => raft.metrics().borrow_watched().membership_config.voter_ids().count(),
+            None => self.log_store.count_voters().unwrap_or_else(|| self.loaded_voter_count.load(Ordering::Relaxed)),
         }
     }
 
@@ -271,6 +297,7 @@ impl<A: Application> RaftNode<A> {
     /// Makes the applied state the replica's whole log. After a crash between the two writes, `load_state` repeats the second.
     async fn replace_log(&self, machine: &mut StateMachine<A>) -> io::Result<()> {
         machine.save_snapshot().await?;
+        self.loaded_voter_count.store(machine.count_voters(), Ordering::Relaxed);
         self.log_store.skip_to(machine.get_last_applied()).await
     }
 
@@ -287,20 +314,28 @@ impl<A: Application> RaftNode<A> {
     }
 
     async fn finish_recovery(&self, raft: &Raft<A>) -> io::Result<()> {
-        let mut led_at = Instant::now();
-        while self.log_store.get_state().last_log_id < *self.log_floor.lock() {
+        let (mut led_at, replica_count) = (Instant::now(), self.network.count_replicas());
+        while self.log_store.get_state().last_log_id < *self.log_floor.lock() || self.count_voters() != replica_count {
             if self.find_working_leader().is_some() {
                 led_at = Instant::now();
             } else if led_at.elapsed() > FLOOR_TIMEOUT {
                 tracing::warn!("restarting, because no leader has sent the entries that this replica may have lost");
-                return Ok(());
+                return self.log_store.commit_mutations(vec![Mutation::SetCurrent(false)]).await;
             }
             sleep(POLL_INTERVAL).await;
         }
         self.log_store.update_lineage(|lineage| lineage.is_replaced = false).await?;
         self.log_store.commit_mutations(vec![Mutation::SetCurrent(true)]).await?;
         *self.log_floor.lock() = None;
-        match run_election_timer(raft).await {}
+        // After an interrupted addition of replicas, a leader can replace the membership entry by its own.
+        let waiter = raft.wait(None);
+        let truncation =
+            waiter.metrics(|own| own.membership_config.voter_ids().count() != replica_count, "fewer voters");
+        tokio::select! {
+            never = run_election_timer(raft) => match never {},
+            Ok(_) = truncation => raft.runtime_config().elect(false),
+        }
+        self.log_store.commit_mutations(vec![Mutation::SetCurrent(false)]).await
     }
 
     async fn wait_until_displaced(&self) -> io::Result<()> {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use xorcast_archive::LogPosition;
 
 openraft::declare_raft_types!(
-    /// A node ID is a replica index. Addresses come from the cluster configuration, so the membership never changes.
+    /// A node ID is a replica index. Addresses come from the cluster configuration, and only `recovery` adds voters.
     pub TypeConfig: D = Batch, R = (), Node = openraft::EmptyNode, AsyncRuntime = crate::runtime::AsyncRuntime
 );
 

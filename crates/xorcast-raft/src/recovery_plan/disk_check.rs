@@ -16,13 +16,16 @@ impl Poll {
             && self.list_participants(generation).filter(|(_, position)| position.is_active).count()
                 > replica_count / 2;
         let floor = self.find_floor(generation);
-        // A replica that has not entered the generation has not stored this one's incarnation.
-        if has_active_majority && self.list_members(generation).count() == replica_count {
+        let log_without_voters = self.find_log_without_voters(generation);
+        if log_without_voters.is_some() {
+            wait_for_all(self.list_absent_replicas().map(Obstacle::AbsentReplicaAtGrowth).collect())?;
+        } else if has_active_majority && self.list_members(generation).count() == replica_count {
+            // A replica that has not entered the generation has not stored this one's incarnation.
             return Ok(floor);
         }
         let is_fresh =
             timeline.incarnations.get(self.own_index) == Some(&Some(self.get_own().lineage.incarnations.own));
-        let absent_replicas = Vec::from_iter(self.list_absent_replicas());
+        let absent_replicas = Vec::from_iter(self.list_absent_replicas().map(Obstacle::AbsentReplica));
         let leader = self.list_participants(generation).find(|&(index, position)| position.leader == Some(index));
         if let Some((leader, _)) = leader.filter(|_| !absent_replicas.is_empty()) {
             return Err(Step::CommitBarrier { leader, floor });
@@ -55,6 +58,8 @@ impl Poll {
             Err(Step::RaiseArchiveTimelines)
         } else if let Some((_, origin_index, _)) = replayed {
             Err(Step::ReplayArchive { origin_index })
+        } else if let Some(index) = log_without_voters {
+            Err(if index == self.own_index { Step::AddVoters } else { Step::Wait(Vec::new()) })
         } else {
             Ok(LogState { last_log_id: longest.map(|(log_id, ..)| log_id).or(floor.last_log_id), ..floor })
         }
@@ -62,7 +67,7 @@ impl Poll {
 
     /// Succeeds if enough servers have answered for case 1 or 2 of the rule, and none has a conflict.
     fn check_answers(&self, generation: &Generation) -> Decision<()> {
-        let absent_replicas = Vec::from_iter(self.list_absent_replicas());
+        let absent_replicas = Vec::from_iter(self.list_absent_replicas().map(Obstacle::AbsentReplica));
         let witness = self.get_own().lineage.timeline.witness.filter(|&witness| !self.is_witness_removed(witness));
         let conflicts = Vec::from_iter(witness.map(describe_witness));
         if absent_replicas.len() > self.count_minority().min(1) {

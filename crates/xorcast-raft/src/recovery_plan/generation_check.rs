@@ -61,7 +61,7 @@ impl Poll {
     /// Plans a first start, a restore or an upgrade from the generation `legacy`. Each needs all replicas.
     fn plan_generation(&self, legacy: Option<&Generation>) -> Decision<Step> {
         legacy.map_or(Ok(()), |legacy| self.check_restores(legacy))?;
-        wait_for_all(self.list_absent_replicas().collect())?;
+        wait_for_all(self.list_absent_replicas().map(Obstacle::AbsentReplica).collect())?;
         let restores =
             Vec::from_iter(self.list_answers().filter_map(|(index, own)| Some((index, own.restore.as_ref()?))));
         if let Some(pair) = restores.windows(2).find(|pair| pair[0].1.1 != pair[1].1.1) {

@@ -35,6 +35,13 @@
 //! In case 2 with an old disk, a committed but unconfirmed write can be lost. The absent replica finds that out from its
 //! next leader, sets its log aside and copies the state (`server`).
 //!
+//! # Added replicas
+//!
+//! A directory is unchecked when its replica first starts with more replicas, and never opens with fewer again. While the
+//! highest log lacks them as voters, only case 1 applies, and only answers with the same replica count are valid. Its timeline
+//! ends all elections and commits by the earlier voters. The holder of that log then appends the new membership, which becomes
+//! everyone's floor. No replica campaigns with an earlier membership, so no joint consensus is needed.
+//!
 //! # Beyond that
 //!
 //! If more than `f` directories are visibly new or copied, all replicas and all origins must answer. That includes a first
@@ -84,6 +91,8 @@ pub enum Step {
     ReplayArchive {
         origin_index: usize,
     },
+    /// Append the membership of all replicas to this replica's log, which is the highest.
+    AddVoters,
     Start {
         floor: LogState,
     },
@@ -95,6 +104,10 @@ type Decision<T> = Result<T, Step>;
 impl Poll {
     pub fn select_step(&self, is_current: bool) -> Step {
         let decide = || {
+            // This replica restarts once it has read the later configuration.
+            if self.list_answers().any(|(_, own)| own.replica_count.max(own.voter_count) > self.replicas.len()) {
+                return Err(Step::Wait(Vec::new()));
+            }
             let generation = self.check_generation(is_current)?;
             self.check_timeline(generation)?;
             if is_current && self.get_own().lineage.timeline.witness.is_none() {

@@ -1,12 +1,13 @@
 //! What the replicas and the archives have answered.
 
+use std::cmp::Reverse;
+
 use serde::{Deserialize, Serialize};
 use xorcast_archive::{ArchiveStatus, Generation};
 use xorcast_proto::ReplicaIndex;
 
 use super::{Decision, Step};
 use crate::lineage::{Lineage, Timeline};
-use crate::obstacle::Obstacle;
 use crate::storage::{LogState, RestoreMarker};
 use crate::types::LogId;
 
@@ -24,6 +25,10 @@ pub struct ReplicaPosition {
     pub marker: Option<RestoreMarker>,
     /// The revision of the replica's configuration. Above 0, it shows that the cluster has had state.
     pub config_revision: u64,
+    /// The number of replicas in that configuration.
+    pub replica_count: usize,
+    /// The number of voters at the end of the log. It is below `replica_count` until the log has the added replicas.
+    pub voter_count: usize,
 }
 
 impl ReplicaPosition {
@@ -66,6 +71,13 @@ impl Poll {
 
     pub(super) fn find_floor(&self, generation: &Generation) -> LogState {
         self.list_members(generation).map(|position| position.log).fold(LogState::default(), LogState::merge)
+    }
+
+    /// Returns the replica with the highest log, if that log lacks some replicas as voters.
+    pub(super) fn find_log_without_voters(&self, generation: &Generation) -> Option<usize> {
+        let members = self.list_answers().filter(|(_, position)| position.is_in(generation));
+        let (index, highest) = members.max_by_key(|&(index, position)| (position.log.last_log_id, Reverse(index)))?;
+        (highest.voter_count < self.replicas.len()).then_some(index)
     }
 
     pub(super) fn create_timeline(&self, previous_lossy_id: u64, is_lossy: bool) -> Timeline {
@@ -113,8 +125,7 @@ impl Poll {
             .filter(move |(_, position)| position.is_in(generation) && position.lineage.timeline.id == id)
     }
 
-    pub(super) fn list_absent_replicas(&self) -> impl Iterator<Item = Obstacle> {
-        let absent_replicas = self.replicas.iter().zip(0..).filter(|(position, _)| position.is_none());
-        absent_replicas.map(|(_, index)| Obstacle::AbsentReplica(ReplicaIndex(index)))
+    pub(super) fn list_absent_replicas(&self) -> impl Iterator<Item = ReplicaIndex> {
+        self.replicas.iter().zip(0..).filter(|(position, _)| position.is_none()).map(|(_, index)| ReplicaIndex(index))
     }
 }

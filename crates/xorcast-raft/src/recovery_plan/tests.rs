@@ -9,7 +9,7 @@ use crate::types::to_log_id;
 const POSITION: LogPosition = LogPosition { term: 5, leader: 0, index: 90 };
 
 fn create_member(generation: &Generation) -> ReplicaPosition {
-    let mut position = ReplicaPosition::default();
+    let mut position = ReplicaPosition { voter_count: 3, ..ReplicaPosition::default() };
     (position.lineage.generation, position.log.last_log_id) = (Some(generation.clone()), Some(to_log_id(POSITION)));
     position
 }

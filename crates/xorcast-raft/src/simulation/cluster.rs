@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -23,6 +24,7 @@ use crate::types::TypeConfig;
 use crate::{Application, FORMAT_VERSION, Proposer, RaftNode, StateEncoder};
 
 pub const LOSS_TEXT: &str = "a confirmed write is lost";
+pub const MAX_REPLICA_COUNT: usize = 5;
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -99,6 +101,8 @@ pub struct State {
     pub origin_disks: Vec<Mount<ArchivedLog>>,
     replicas: BTreeMap<usize, ReplicaProcess>,
     archives: BTreeMap<usize, (Arc<Archive>, Lifetime)>,
+    /// The replica count of each server that has not read the latest configuration yet.
+    pub outdated_counts: BTreeMap<Server, usize>,
     pub cut_links: BTreeSet<(Server, Server)>,
     pub has_slow_messages: bool,
     /// The number of the last write that a client has sent.
@@ -112,7 +116,7 @@ pub struct State {
 }
 
 pub struct Cluster {
-    pub replica_count: usize,
+    replica_count: AtomicUsize,
     pub origin_count: usize,
     pub defect: Option<Defect>,
     state: Mutex<State>,
@@ -120,10 +124,35 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new(replica_count: usize, origin_count: usize, defect: Option<Defect>) -> Arc<Self> {
-        let replica_disks = (0..replica_count).map(|_| Mount::new(ReplicaDisk::default())).collect();
+        let replica_disks = (0..MAX_REPLICA_COUNT).map(|_| Mount::new(ReplicaDisk::default())).collect();
         let origin_disks = (0..origin_count).map(|_| Mount::new(ArchivedLog::default())).collect();
         let state = Mutex::new(State { replica_disks, origin_disks, ..State::default() });
-        Arc::new(Self { replica_count, origin_count, defect, state })
+        Arc::new(Self { replica_count: replica_count.into(), origin_count, defect, state })
+    }
+
+    pub fn count_replicas(&self) -> usize {
+        self.replica_count.load(Ordering::Relaxed)
+    }
+
+    /// Each present server reads the new configuration within `max_delay_ms`, and restarts if it runs.
+    pub fn add_replicas(self: &Arc<Self>, replica_count: usize, max_delay_ms: u64) {
+        for server in self.list_servers() {
+            self.lock_state().outdated_counts.insert(server, self.count_replicas());
+            let cluster = self.clone();
+            spawn_task(async move {
+                sleep(Duration::from_millis(fastrand::u64(..=max_delay_ms))).await;
+                cluster.lock_state().outdated_counts.remove(&server);
+                let is_running = match server {
+                    Server::Replica(index) => cluster.get_replica(index).is_some(),
+                    Server::Origin(index) => cluster.get_archive(index).is_some(),
+                };
+                if is_running {
+                    cluster.crash_server(server);
+                    cluster.start_server(server);
+                }
+            });
+        }
+        self.replica_count.store(replica_count, Ordering::Relaxed);
     }
 
     pub fn lock_state(&self) -> MutexGuard<'_, State> {
@@ -131,7 +160,7 @@ impl Cluster {
     }
 
     pub fn list_servers(&self) -> Vec<Server> {
-        (0..self.replica_count).map(Server::Replica).chain((0..self.origin_count).map(Server::Origin)).collect()
+        (0..self.count_replicas()).map(Server::Replica).chain((0..self.origin_count).map(Server::Origin)).collect()
     }
 
     pub fn get_replica(&self, index: usize) -> Option<ReplicaProcess> {
@@ -161,7 +190,9 @@ impl Cluster {
 
     /// Does nothing if the server runs.
     pub fn start_server(self: &Arc<Self>, server: Server) {
-        let endpoint = Arc::new(Endpoint { cluster: self.clone(), source: server, lifetime: Lifetime::default() });
+        let replica_count = self.lock_state().outdated_counts.get(&server).copied().unwrap_or(self.count_replicas());
+        let endpoint =
+            Arc::new(Endpoint { cluster: self.clone(), source: server, replica_count, lifetime: Lifetime::default() });
         match server {
             Server::Replica(index) if self.get_replica(index).is_none() => self.start_replica(index, endpoint),
             Server::Origin(index) if self.get_archive(index).is_none() => {
@@ -209,7 +240,7 @@ impl Cluster {
     }
 
     fn start_replica(self: &Arc<Self>, index: usize, endpoint: Arc<Endpoint>) {
-        let is_abandoned = self.access_replica_disk(index, ReplicaDisk::open_log);
+        let is_abandoned = self.access_replica_disk(index, |disk| disk.open_log(endpoint.replica_count));
         let (log_store, mutations) = LogStore::new(self.access_replica_disk(index, |disk| disk.log.clone()));
         let (server, lifetime, mut state) = (endpoint.source, endpoint.lifetime.clone(), self.lock_state());
         let (disk, own_index) = (state.replica_disks[index].clone(), ReplicaIndex(index as u8));

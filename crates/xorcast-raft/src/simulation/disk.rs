@@ -21,13 +21,14 @@ pub struct ReplicaDisk {
     files: BTreeMap<String, Bytes>,
     /// `log.progress` as of the last sync.
     synced_progress: Progress,
+    replica_count: usize,
 }
 
 impl Default for ReplicaDisk {
     fn default() -> Self {
         let mut log = LogContent::default();
         (log.lineage.directory_id, log.lineage.is_replaced) = (generate_random_u64(), true);
-        Self { log, files: BTreeMap::new(), synced_progress: Progress::default() }
+        Self { log, files: BTreeMap::new(), synced_progress: Progress::default(), replica_count: 0 }
     }
 }
 
@@ -37,12 +38,14 @@ impl ReplicaDisk {
     }
 
     /// Returns whether the log had been abandoned.
-    pub fn open_log(&mut self) -> bool {
+    pub fn open_log(&mut self, replica_count: usize) -> bool {
+        self.log.is_current &= self.replica_count == replica_count;
         let lineage = self.log.lineage.clone();
         if lineage.is_abandoned {
             *self = Self::default();
             self.log.lineage = lineage.carry_over(self.log.lineage.directory_id);
         }
+        self.replica_count = replica_count;
         lineage.is_abandoned
     }
 }

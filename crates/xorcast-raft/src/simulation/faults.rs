@@ -37,7 +37,7 @@ impl Scenario {
             }
             4 => self.start_servers(Some(other)),
             5 => self.cut_links(server, &servers),
-            6 => self.cut_links(server, &servers[..cluster.replica_count]),
+            6 => self.cut_links(server, &servers[..cluster.count_replicas()]),
             7 => self.cut_links(server, &[other]),
             8 => _ = self.record_event("one-way cuts", server).lock_state().cut_links.insert((server, other)),
             9 => self.heal_links(|(source, target)| source == server || target == server),
@@ -51,7 +51,7 @@ impl Scenario {
     pub(super) async fn isolate_leader_with_latest_writes(&mut self) {
         let Some(leader) = self.find_leader() else { return };
         let (cluster, servers) = (self.cluster.clone(), self.cluster.list_servers());
-        let (replicas, origins) = servers.split_at(cluster.replica_count);
+        let (replicas, origins) = servers.split_at(cluster.count_replicas());
         let mut followers = Vec::from_iter(replicas.iter().copied().filter(|&server| server != leader));
         self.random.shuffle(&mut followers);
         let (lagging, acknowledging) = followers.split_at(followers.len() / 2);
@@ -121,7 +121,7 @@ impl Scenario {
     /// Also takes an image of every disk.
     pub(super) async fn pause_randomly(&mut self, max_pause_ms: u64) {
         sleep(Duration::from_millis(self.random.u64(..max_pause_ms))).await;
-        for (index, images) in self.replica_images.iter_mut().enumerate() {
+        for (index, images) in self.replica_images.iter_mut().take(self.cluster.count_replicas()).enumerate() {
             images.push(self.cluster.access_replica_disk(index, |disk| disk.clone()));
         }
         for (index, images) in self.origin_images.iter_mut().enumerate() {

@@ -30,13 +30,13 @@ enum Defect {
     SkipsAbsentOrigins,
 }
 
-fn run_seed(seed: u64, defect: Option<Defect>) -> Result<scenario::Statistics, String> {
+fn run_seed(seed: u64, defect: Option<Defect>, grows: bool) -> Result<scenario::Statistics, String> {
     let mut builder = tokio::runtime::Builder::new_current_thread();
     #[cfg(tokio_unstable)]
     builder.rng_seed(tokio::runtime::RngSeed::from_bytes(&seed.to_le_bytes()));
     let runtime = builder.enable_time().start_paused(true).build().unwrap();
     fastrand::seed(seed);
-    let result = runtime.block_on(AsyncRuntime::scope(seed, scenario::run_scenario(seed, defect)));
+    let result = runtime.block_on(AsyncRuntime::scope(seed, scenario::run_scenario(seed, defect, grows)));
     result.map_err(|error| format!("seed {seed}: {error}"))
 }
 
@@ -48,13 +48,22 @@ fn select_seeds(default: Range<u64>) -> Range<u64> {
 
 #[test]
 fn seeded_faults_lose_no_confirmed_write_and_the_cluster_recovers() {
+    check_seeds(0..60, false);
+}
+
+#[test]
+fn added_replicas_lose_no_confirmed_write_under_faults() {
+    check_seeds(0..24, true);
+}
+
+fn check_seeds(default: Range<u64>, grows: bool) {
     if let Ok(filter) = std::env::var("RUST_LOG") {
         let filter: tracing_subscriber::filter::Targets = filter.parse().unwrap();
         let layer = tracing_subscriber::fmt::layer().with_ansi(false).without_time();
         use tracing_subscriber::prelude::*;
         tracing_subscriber::registry().with(layer).with(filter).init();
     }
-    let results: Vec<_> = select_seeds(0..60).into_par_iter().map(|seed| run_seed(seed, None)).collect();
+    let results: Vec<_> = select_seeds(default).into_par_iter().map(|seed| run_seed(seed, None, grows)).collect();
     let mut totals = scenario::Statistics::new();
     for (name, count) in results.iter().flatten().flatten() {
         *totals.entry(name).or_default() += count;
@@ -71,7 +80,7 @@ fn each_broken_recovery_rule_loses_a_confirmed_write() {
         [TrustsRebootedDisks, IgnoresArchivedEntries, KeepsArchiveTimelines, CountsEmptyArchives, SkipsAbsentOrigins]
     {
         let has_loss =
-            |&seed: &u64| run_seed(seed, Some(defect)).is_err_and(|error| error.contains(cluster::LOSS_TEXT));
+            |&seed: &u64| run_seed(seed, Some(defect), false).is_err_and(|error| error.contains(cluster::LOSS_TEXT));
         if std::env::var_os("XORCAST_SEEDS").is_some() {
             println!("{defect:?}: {} seeds show a loss", select_seeds(0..0).into_par_iter().filter(has_loss).count());
         }

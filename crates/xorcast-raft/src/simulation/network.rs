@@ -22,6 +22,8 @@ use crate::{PeerRequest, PeerTransport};
 pub struct Endpoint {
     pub cluster: Arc<Cluster>,
     pub source: Server,
+    /// That of the configuration with which the process has started.
+    pub replica_count: usize,
     pub lifetime: Lifetime,
 }
 
@@ -51,6 +53,9 @@ impl Endpoint {
         let response = match (self.source, target) {
             (source, Server::Replica(index)) => {
                 let Some(process) = self.cluster.get_replica(index) else { return refusal() };
+                if matches!(source, Server::Replica(source) if source >= process.node.network.count_replicas()) {
+                    return refusal();
+                }
                 let response = async {
                     match source {
                         Server::Replica(source) => {
@@ -106,7 +111,7 @@ impl Endpoint {
 
 impl PeerTransport for Endpoint {
     fn count_replicas(&self) -> usize {
-        self.cluster.replica_count
+        self.replica_count
     }
 
     fn send_request(&self, target: ReplicaIndex, request: PeerRequest) -> BoxFuture<'_, io::Result<Bytes>> {
@@ -118,7 +123,7 @@ impl Transport for Endpoint {
     fn count_servers(&self) -> usize {
         match self.source {
             Server::Replica(_) => self.cluster.origin_count,
-            Server::Origin(_) => self.cluster.replica_count,
+            Server::Origin(_) => self.replica_count,
         }
     }
 

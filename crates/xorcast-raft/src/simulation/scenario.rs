@@ -10,7 +10,7 @@ use xorcast_archive::ArchivedLog;
 use xorcast_proto::Timestamp;
 
 use super::Defect;
-use super::cluster::{Cluster, LOSS_TEXT, ReplicaProcess, Server, WriteList};
+use super::cluster::{Cluster, LOSS_TEXT, MAX_REPLICA_COUNT, ReplicaProcess, Server, WriteList};
 use super::disk::ReplicaDisk;
 use crate::storage::write_pending_backup;
 use crate::{Obstacle, ReplayedLog, select_longest_archive};
@@ -35,20 +35,25 @@ pub struct Scenario {
     pub statistics: Statistics,
 }
 
-pub async fn run_scenario(seed: u64, defect: Option<Defect>) -> Result<Statistics, String> {
+/// With `grows`, the cluster begins with fewer replicas.
+pub async fn run_scenario(seed: u64, defect: Option<Defect>, grows: bool) -> Result<Statistics, String> {
     let mut random = Rng::with_seed(seed);
     let (replica_count, origin_count) = (if random.u8(..3) == 0 { 5 } else { 3 }, random.usize(1..=2));
+    let (initial_count, replica_count) = match grows {
+        true => random.choice([(1, 3), (1, 5), (3, 5), (3, 5)]).unwrap(),
+        false => (replica_count, replica_count),
+    };
     let mut scenario = Scenario {
-        cluster: Cluster::new(replica_count, origin_count, defect),
+        cluster: Cluster::new(initial_count, origin_count, defect),
         random,
         started_at: Instant::now(),
-        replica_images: vec![Vec::new(); replica_count],
+        replica_images: vec![Vec::new(); MAX_REPLICA_COUNT],
         origin_images: vec![Vec::new(); origin_count],
         previous_hosts: BTreeMap::new(),
         disk_fault_budget: 0,
         statistics: Statistics::new(),
     };
-    let result = scenario.run_rounds().await;
+    let result = scenario.run_rounds(replica_count).await;
     scenario.cluster.list_servers().into_iter().for_each(|server| scenario.cluster.crash_server(server));
     let state = scenario.cluster.lock_state();
     scenario.statistics.extend([("abandoned logs", state.abandoned_log_count), ("writes", state.last_write)]);
@@ -57,10 +62,13 @@ pub async fn run_scenario(seed: u64, defect: Option<Defect>) -> Result<Statistic
 }
 
 impl Scenario {
-    async fn run_rounds(&mut self) -> Result<(), String> {
+    async fn run_rounds(&mut self, replica_count: usize) -> Result<(), String> {
         self.begin_generation().await?;
+        if replica_count > self.cluster.count_replicas() {
+            self.add_replicas(replica_count).await?;
+        }
         for _ in 0..ROUND_COUNT {
-            self.disk_fault_budget = (self.cluster.replica_count - 1) / 2;
+            self.disk_fault_budget = (self.cluster.count_replicas() - 1) / 2;
             if self.random.bool() {
                 self.isolate_leader_with_latest_writes().await;
             }
@@ -89,6 +97,25 @@ impl Scenario {
         self.disk_fault_budget = 0;
         let fault_count = self.random.usize(..4);
         self.inject_faults(fault_count).await;
+        self.check_full_recovery().await
+    }
+
+    /// The earlier replicas keep writing until each has read the configuration. Their count limits the disk faults.
+    async fn add_replicas(&mut self, replica_count: usize) -> Result<(), String> {
+        let cluster = self.record_event("additions of replicas", Server::Replica(replica_count - 1));
+        if self.random.u8(..6) == 0 {
+            cluster.add_replicas(replica_count, 0);
+            return self.restore_cluster().await;
+        }
+        self.disk_fault_budget = (cluster.count_replicas() - 1) / 2;
+        if self.disk_fault_budget > 0 && self.random.bool() {
+            self.isolate_leader_with_latest_writes().await;
+        }
+        cluster.add_replicas(replica_count, self.random.choice([20, 1000, 15_000]).unwrap());
+        self.start_servers(None);
+        let fault_count = self.random.usize(..12);
+        self.inject_faults(fault_count).await;
+        self.wait_until("the new configuration", || cluster.lock_state().outdated_counts.is_empty()).await?;
         self.check_full_recovery().await
     }
 
@@ -138,7 +165,7 @@ impl Scenario {
         self.end_faults(None);
         let (cluster, last_write) = (self.cluster.clone(), self.cluster.lock_state().last_write);
         self.wait_until("a confirmation by every replica", || {
-            cluster.count_confirming_replicas(last_write) == cluster.replica_count
+            cluster.count_confirming_replicas(last_write) == cluster.count_replicas()
         })
         .await?;
         let node = cluster.list_replicas().remove(0).node;
@@ -184,9 +211,9 @@ impl Scenario {
                 return Err(format!("{LOSS_TEXT}: the restore lacks writes of archive {index}, and does not say so"));
             }
         }
-        let index = self.random.usize(..cluster.replica_count);
+        let index = self.random.usize(..cluster.count_replicas());
         self.record_event("restores", Server::Replica(index));
-        (0..cluster.replica_count).for_each(|index| drop(cluster.access_replica_disk(index, std::mem::take)));
+        (0..cluster.count_replicas()).for_each(|index| drop(cluster.access_replica_disk(index, std::mem::take)));
         let (disk, restored_at) = (cluster.lock_state().replica_disks[index].clone(), Timestamp(1));
         write_pending_backup(&disk, restored_at, &log.encode_restore(&archives, restored_at)).unwrap();
         cluster.lock_state().confirmed_writes = writes;
@@ -202,7 +229,7 @@ impl Scenario {
         cluster.list_servers().into_iter().for_each(|server| cluster.reboot_host(server));
         let archived_writes = self.replay_archive(0).await?.application.0.lock().clone();
         let generation_id = Some(cluster.access_origin_disk(0, |log| log.status.generation.id));
-        for index in 0..cluster.replica_count {
+        for index in 0..cluster.count_replicas() {
             let images = &mut self.replica_images[index];
             images.retain(|image| image.log.lineage.get_generation_id() == generation_id && image.log.is_current);
             self.roll_back_replica(index);
@@ -245,7 +272,7 @@ impl Scenario {
             (self.record_event("losses of all replicas' disks", Server::Origin(0)), Server::Origin(0));
         let servers = cluster.list_servers();
         servers.iter().for_each(|&server| cluster.reboot_host(server));
-        (0..cluster.replica_count).for_each(|index| drop(cluster.access_replica_disk(index, std::mem::take)));
+        (0..cluster.count_replicas()).for_each(|index| drop(cluster.access_replica_disk(index, std::mem::take)));
         (1..cluster.origin_count).for_each(|index| drop(cluster.access_origin_disk(index, std::mem::take)));
         let is_cut_off = self.random.bool();
         if is_cut_off {

@@ -38,7 +38,7 @@ const CACHE_BYTES: usize = 16 << 20;
 type DatabaseResult<T> = Result<T, Box<dyn Error>>;
 type MetadataTable<'a> = Table<'a, &'static str, &'static [u8]>;
 
-/// What must stay the same for the lifetime of a data directory.
+/// What a data directory belongs to. The key never changes, and the replica count never decreases.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct ClusterIdentity {
     pub key_hash: Hash,
@@ -53,7 +53,7 @@ impl ClusterIdentity {
 
     pub fn check_replica_count(&self, stored_count: usize) -> Result<(), String> {
         match self.replica_count {
-            count if count == stored_count => Ok(()),
+            count if count >= stored_count => Ok(()),
             count => Err(format!("it belongs to a cluster of {stored_count} replicas; the configuration has {count}")),
         }
     }
@@ -150,19 +150,23 @@ impl LogDatabase {
         let stored_version = read_value(&metadata, FORMAT_VERSION_KEY)?;
         let format_version = stored_version.unwrap_or(FORMAT_VERSION);
         check_format_version(format_version)?;
-        check_identity(read_value(&metadata, IDENTITY_KEY)?.unwrap_or(identity), identity)?;
+        let stored_identity = read_value(&metadata, IDENTITY_KEY)?.unwrap_or(identity);
+        check_identity(stored_identity, identity)?;
         write_value(&mut metadata, FORMAT_VERSION_KEY, &FORMAT_VERSION)?;
         write_value(&mut metadata, IDENTITY_KEY, &identity)?;
 
         let mut continuity =
             ContinuityTracker::open(directory, read_value(&metadata, CONTINUITY_KEY)?.unwrap_or_default())?;
         let stored_lineage = metadata.get(LINEAGE_KEY)?.map(|bytes| decode_record(bytes.value())).transpose()?;
-        let mut lineage = match stored_lineage.filter(|_| format_version >= 5) {
+        let stored_lineage = stored_lineage.filter(|_| format_version >= 5);
+        if stored_lineage.is_none() || stored_identity != identity {
+            // An upgrade and added replicas need all replicas. This transaction overwrites the evidence of both.
+            continuity.set_current(false);
+            write_value(&mut metadata, CONTINUITY_KEY, continuity.get_continuity())?;
+        }
+        let mut lineage = match stored_lineage {
             Some(lineage) => lineage,
             None => {
-                // An upgrade needs all replicas. The database records that at once, because it gets the new version here.
-                continuity.set_current(false);
-                write_value(&mut metadata, CONTINUITY_KEY, continuity.get_continuity())?;
                 let legacy: LegacyLineage = read_value(&metadata, LEGACY_LINEAGE_KEY)?.unwrap_or_default();
                 let generation = stored_version.map(|_| legacy.to_generation());
                 Lineage { directory_id: generate_random_u64(), generation, ..Lineage::default() }

@@ -120,6 +120,14 @@ impl LogStore {
         })
     }
 
+    /// Returns the number of voters of the last membership entry, unless that has been purged.
+    pub fn count_voters(&self) -> Option<usize> {
+        self.content.lock().entries.values().rev().find_map(|entry| match &entry.payload {
+            EntryPayload::Membership(membership) => Some(membership.voter_ids().count()),
+            _ => None,
+        })
+    }
+
     /// Returns the index up to which a purge keeps the entries before `snapshot_index` within their size limit.
     pub fn find_purge_index(&self, snapshot_index: u64) -> Option<u64> {
         let mut byte_count = 0;
