@@ -27,6 +27,8 @@ pub enum TokenScope {
     Phone,
     /// Issues phone tokens and nothing else, for the app's back end.
     PhoneIssuer,
+    /// Takes backups and nothing else, for a scheduled job.
+    Backup,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

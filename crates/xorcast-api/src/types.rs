@@ -75,6 +75,9 @@ pub struct Status {
     pub clip_count: usize,
     pub enrolled_phone_count: usize,
     pub connected_phone_count: usize,
+    /// The connected phones by the version of their library.
+    #[serde(default)]
+    pub phone_counts_by_version: std::collections::BTreeMap<xorcast_proto::ReleaseVersion, usize>,
     pub open_request_count: usize,
     /// Indexed by origin. It is empty until the first leader has observed the origins.
     pub origins: Vec<crate::OriginStatus>,

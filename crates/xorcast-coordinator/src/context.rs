@@ -142,7 +142,7 @@ impl Context {
     pub fn find_later_committed_config(&self) -> Result<Option<ClusterConfig>, ConfigError> {
         let (revision, state) = (self.get_latest_config().revision, self.venue.read_state());
         let committed = state.get_config();
-        (committed.revision > revision).then(|| ClusterConfig::parse(&committed.text)).transpose()
+        (committed.revision > revision).then(|| ClusterConfig::parse_known_keys(&committed.text)).transpose()
     }
 
     pub fn get_committed_config(&self) -> Result<Arc<ClusterConfig>, ConfigError> {

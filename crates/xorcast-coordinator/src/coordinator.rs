@@ -107,6 +107,7 @@ impl Coordinator {
         let peer_listener = open_listener(&replica_runtime, &addresses.peer_address)?;
         let api_listener = HttpsListener::new(open_listener(&api_runtime, &addresses.api_address)?, &secrets.tls)?;
         let phone_acceptor = Acceptor::for_listener(&config, &secrets.tls, PhoneListener::Replica(replica.0.into()))?;
+        let phone_acceptor = phone_acceptor.with_min_release(config.min_phone_version);
         let peer_acceptor = ReplicaAcceptor::new(&config, &secrets.tls)?;
 
         let latest_config = watch::Sender::new(Arc::new(config.clone()));

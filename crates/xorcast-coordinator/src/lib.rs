@@ -39,6 +39,7 @@ mod peers;
 mod phone_server;
 mod phone_table;
 mod phone_updates;
+mod phone_versions;
 mod problems;
 mod query_cache;
 mod raft_transport;

@@ -44,6 +44,7 @@ impl Traffic {
 }
 
 pub struct Metrics {
+    pub phone_versions: crate::phone_versions::PhoneVersions,
     pub commit_seconds: Histogram,
     pub round_planning_seconds: Histogram,
     pub round_cpu_seconds: Histogram,
@@ -61,6 +62,7 @@ pub struct Metrics {
 impl Default for Metrics {
     fn default() -> Self {
         Self {
+            phone_versions: Default::default(),
             commit_seconds: Histogram::new(DURATION_BUCKETS_S),
             round_planning_seconds: Histogram::new(DURATION_BUCKETS_S),
             round_cpu_seconds: Histogram::new(DURATION_BUCKETS_S),

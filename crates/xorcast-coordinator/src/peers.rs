@@ -106,7 +106,7 @@ impl Peers {
     /// Refuses a replica with other settings, and one of two processes that have the same index during a move.
     pub fn check_greeting(&self, greeting: &Greeting) -> Result<(), String> {
         let (&Greeting { source, target, .. }, own_index) = (greeting, self.own_index);
-        let (config, other) = (self.latest_config.borrow().clone(), ClusterConfig::parse(&greeting.config));
+        let (config, other) = (self.latest_config.borrow().clone(), ClusterConfig::parse_known_keys(&greeting.config));
         let other = other.map_err(|error| format!("the configuration of replica {source}: {error}"))?;
         if target != own_index {
             Err(format!("replica {source} dialed replica {target} and reached replica {own_index}; check peer_address"))

@@ -116,6 +116,7 @@ async fn serve_connection(
     if !context.phones.insert_connection(phone, connection) {
         return;
     }
+    let _version_count = context.metrics.phone_versions.add_connection(reader.get_peer_protocol().release);
     if reader.get_peer_protocol().capabilities.contains(Capability::Datagrams) {
         sender.send(&CoordinatorMessage::DatagramKey(key));
     }

@@ -28,7 +28,7 @@ pub enum Stop {
     Restart {
         clock_step_s: f64,
     },
-    /// The replica's state can be of an abandoned or a conflicting history, so it must not serve during a handover.
+    /// A restart without a handover: the state can be of an abandoned or a conflicting history, or all replicas restart.
     Recover,
     Exit,
 }
@@ -38,7 +38,7 @@ pub async fn supervise_replica(context: Arc<Context>, data_directory: PathBuf) -
         Err(error) = survey_servers(&context) => Err(error),
         Err(error) = control_admission(&context) => Err(error),
         never = raise_command_level(&context) => match never {},
-        result = follow_configs(&context, data_directory) => result.map(|()| Stop::Exit),
+        result = follow_configs(&context, data_directory) => result,
         result = apply_configs(&context) => result.map(|()| Stop::Restart { clock_step_s: 0.0 }),
         () = context.raft.restart_signal.notified() => Ok(Stop::Recover),
         clock_step_s = check_clock(&context) => Ok(Stop::Restart { clock_step_s }),
@@ -67,9 +67,9 @@ async fn survey_servers(context: &Context) -> Result<Infallible, ConfigError> {
     }
 }
 
-/// Adopts each later configuration, and returns when one has moved this replica.
+/// Adopts each later configuration, and returns when one has moved this replica or has added others.
 /// The other replicas are a source too, because this one may be unable to get the log without their new addresses.
-async fn follow_configs(context: &Context, data_directory: PathBuf) -> Result<(), ConfigError> {
+async fn follow_configs(context: &Context, data_directory: PathBuf) -> Result<Stop, ConfigError> {
     let (mut writes, mut surveys) = (context.venue.write_revision.subscribe(), context.replica_survey.subscribe());
     loop {
         tokio::select! {
@@ -93,7 +93,12 @@ async fn follow_configs(context: &Context, data_directory: PathBuf) -> Result<()
                 context.latest_config.send_replace(next);
                 tokio::time::sleep(ANNOUNCEMENT_DURATION).await;
             }
-            return Ok(());
+            return Ok(Stop::Exit);
+        }
+        if next.coordinators.len() > current.coordinators.len() {
+            // Raft then waits for all replicas, so the operator's command must get its answer first.
+            tokio::time::sleep(ANNOUNCEMENT_DURATION).await;
+            return Ok(Stop::Recover);
         }
         if next.coordinators != current.coordinators {
             tokio::time::sleep(HANDOVER_DELAY).await;

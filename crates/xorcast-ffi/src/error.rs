@@ -29,6 +29,9 @@ pub enum PhoneError {
     Unauthorized { detail: String },
     #[error("the phone has stopped")]
     Stopped,
+    /// No replica accepts this version of the library. Ask the fan to update the app.
+    #[error("{detail}")]
+    UpgradeRequired { detail: String },
 }
 
 impl From<io::Error> for PhoneError {
@@ -64,6 +67,7 @@ impl From<RequestError> for PhoneError {
                 Self::Network { detail: error.to_string() }
             }
             RequestError::Unauthorized(_) => Self::Unauthorized { detail: error.to_string() },
+            RequestError::UpgradeRequired(_) => Self::UpgradeRequired { detail: error.to_string() },
             RequestError::Failed(_) => Self::Verification { detail: error.to_string() },
             RequestError::Stopped => Self::Stopped,
         }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xorcast_coding::VerifyingKey;
-use xorcast_proto::{CellId, ReplicaIndex, VenueParameters, list_successors};
+use xorcast_proto::{CellId, ReleaseVersion, ReplicaIndex, VenueParameters, list_successors};
 
 use crate::redaction::describe_toml_error;
 use crate::{Address, AdvertisedAddresses, InvalidSetting, ServerRole, validate_config};
@@ -32,6 +32,9 @@ pub struct ClusterConfig {
     /// refuses requests while all of these replicas are down (journal/phone-process.md).
     #[serde(default)]
     pub replicas_per_phone: Option<usize>,
+    /// The replicas refuse phones with an earlier version of the library.
+    #[serde(default, skip_serializing_if = "ReleaseVersion::is_zero")]
+    pub min_phone_version: ReleaseVersion,
     pub venue: VenueParameters,
     /// Indexed by `ReplicaIndex`.
     pub coordinators: Vec<CoordinatorConfig>,

@@ -78,6 +78,7 @@ impl ClusterConfig {
         let mut settings = BTreeMap::from([
             ("coordinators".to_owned(), format!("a list of {}", self.coordinators.len())),
             ("origins".to_owned(), format!("a list of {}", self.origins.len())),
+            ("min_phone_version".to_owned(), self.min_phone_version.to_string()),
         ]);
         let trust = crate::TrustAnchors { cluster_id: Some(self.get_cluster_id()), ..self.trust.clone() };
         let mut values =
@@ -93,7 +94,7 @@ impl ClusterConfig {
         settings
     }
 
-    /// Checks the settings that all revisions of a cluster share.
+    /// Checks what holds between any revision of a cluster and a later one.
     pub(crate) fn check_fixed_settings(&self, next: &Self) -> Result<(), InvalidSetting> {
         let (cluster_id, next_id) = (self.get_cluster_id(), next.get_cluster_id());
         check_setting(next_id == cluster_id, "trust", "that of another cluster", "that of this cluster")?;
@@ -101,8 +102,8 @@ impl ClusterConfig {
         let expected = format_args!("{geometry}, because stored pieces depend on it");
         check_setting(next_geometry == geometry, "venue.geometry", &next_geometry, expected)?;
         let (count, next_count) = (self.coordinators.len(), next.coordinators.len());
-        let expected = format_args!("{count}, because the number of replicas is fixed");
-        check_setting(next_count == count, "coordinators", format_args!("a list of {next_count}"), expected)
+        let expected = format_args!("at least {count}, because a replica can move but not leave");
+        check_setting(next_count >= count, "coordinators", format_args!("a list of {next_count}"), expected)
     }
 
     /// Checks that a running cluster can change from this configuration to `next`.
@@ -194,6 +195,6 @@ impl ClusterConfig {
 }
 
 fn load_copy(path: &Path) -> Option<ClusterConfig> {
-    let result = path.exists().then(|| ClusterConfig::load(path))?;
+    let result = path.exists().then(|| crate::config::parse_file(path, ClusterConfig::parse_known_keys))?;
     result.inspect_err(|error| tracing::warn!(%error, "ignoring the stored configuration")).ok()
 }

@@ -9,7 +9,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsConnector, client, server};
 use tokio_util::io::InspectReader;
 use xorcast_coding::VerifyingKey;
-use xorcast_proto::PeerProtocol;
+use xorcast_proto::{PeerProtocol, ReleaseVersion};
 
 use crate::delay::delay_stream;
 use crate::handshake::{answer_hello, send_hello};
@@ -147,6 +147,7 @@ pub struct Acceptor {
     tls: ServerTls,
     token_key: Arc<VerifyingKey>,
     clock_lead: Duration,
+    min_release: ReleaseVersion,
 }
 
 impl Acceptor {
@@ -155,6 +156,7 @@ impl Acceptor {
             tls: ServerTls::new(build_server_tls(identity, None)?),
             token_key: Arc::new(config.trust.token_key),
             clock_lead: Duration::ZERO,
+            min_release: ReleaseVersion::default(),
         })
     }
 
@@ -166,6 +168,11 @@ impl Acceptor {
     ) -> Result<Self, ConfigError> {
         let tls = ServerTls::new(require_listener(build_server_tls(identity, None)?, listener));
         Ok(Self { tls, ..Self::new(config, identity)? })
+    }
+
+    /// Rejects the clients of an earlier release than `min_release`.
+    pub fn with_min_release(self, min_release: ReleaseVersion) -> Self {
+        Self { min_release, ..self }
     }
 
     /// Checks expiries by a clock that is `clock_lead` behind this process's.
@@ -204,7 +211,7 @@ impl Acceptor {
         let check_token = |token: Option<Token>| {
             authorize(token.ok_or(TokenError::Missing)?.verify(&self.token_key, get_timestamp() - self.clock_lead)?)
         };
-        run_handshake(accept_client(&self.tls, stream, check_token)).await
+        run_handshake(accept_client(&self.tls, stream, self.min_release, check_token)).await
     }
 }
 
@@ -222,7 +229,7 @@ impl ReplicaAcceptor {
         stream: impl Into<AcceptedStream>,
         max_message_bytes: usize,
     ) -> Result<(MessageReader, MessageWriter), ConnectError> {
-        let ((), stream) = run_handshake(accept_client(&self.0, stream.into(), |_| Ok(()))).await?;
+        let ((), stream) = run_handshake(accept_client(&self.0, stream.into(), Default::default(), |_| Ok(()))).await?;
         Ok(split_connection(stream, max_message_bytes))
     }
 }
@@ -237,12 +244,13 @@ fn run_handshake<T>(
 async fn accept_client<T>(
     tls: &ServerTls,
     stream: AcceptedStream,
+    min_release: ReleaseVersion,
     check_token: impl FnOnce(Option<Token>) -> Result<T, TokenError>,
 ) -> Result<(T, (server::TlsStream<AcceptedStream>, PeerProtocol)), ConnectError> {
     let connection = stream.get_connection();
     let mut stream = tls.accept_tls(stream).await?;
     let admit_client = |token| check_token(token).inspect(|_| connection.set_class(ConnectionClass::Active));
-    let (identity, protocol) = answer_hello(&mut stream, admit_client).await?;
+    let (identity, protocol) = answer_hello(&mut stream, min_release, admit_client).await?;
     Ok((identity, (stream, protocol)))
 }
 

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
 use xorcast_proto::cbor::{Named, decode_cbor, encode_cbor};
 use xorcast_proto::wire::{decode_message, encode_message};
-use xorcast_proto::{Capabilities, PROTOCOL_VERSION, PeerProtocol, SUPPORTED_VERSIONS, select_version};
+use xorcast_proto::{Capabilities, PROTOCOL_VERSION, PeerProtocol, ReleaseVersion, SUPPORTED_VERSIONS, select_version};
 
 use crate::framing::{read_frame, write_frames};
 use crate::{ConnectError, ReceiveError, Token, TokenError, read_message};
@@ -37,6 +37,9 @@ struct Hello {
     capabilities: Capabilities,
     #[n(2)]
     token: Option<Named<Token>>,
+    #[n(3)]
+    #[cbor(default)]
+    release: ReleaseVersion,
 }
 
 /// Why a handshake cannot succeed.
@@ -65,6 +68,24 @@ pub enum Rejection {
     )]
     #[n(2)]
     OutdatedConfig,
+    #[error("the library has version {version}, and the venue requires {min_version}")]
+    #[n(3)]
+    OutdatedRelease {
+        #[n(0)]
+        version: ReleaseVersion,
+        #[n(1)]
+        min_version: ReleaseVersion,
+    },
+}
+
+impl Rejection {
+    /// Returns whether only a later release of the client can connect.
+    pub fn requires_upgrade(self) -> bool {
+        match self {
+            Self::ProtocolVersion { client_version, server_version } => client_version < server_version,
+            rejection => matches!(rejection, Self::OutdatedRelease { .. }),
+        }
+    }
 }
 
 /// Runs the client's side, and returns the server's protocol.
@@ -74,7 +95,7 @@ pub(crate) async fn send_hello(
 ) -> Result<PeerProtocol, ConnectError> {
     let preamble = ClientPreamble { max_version: PROTOCOL_VERSION, token: None };
     let (min_version, capabilities) = (*SUPPORTED_VERSIONS.start(), Capabilities::list_own());
-    let hello = Hello { min_version, capabilities, token: token.map(Named) };
+    let hello = Hello { min_version, capabilities, token: token.map(Named), release: ReleaseVersion::get_own() };
     write_frames(stream, &[encode_message(&preamble), encode_cbor(&hello)]).await?;
     let preamble: Result<(), PreambleError> = read_preamble(stream).await?;
     if let Err(PreambleError::ProtocolVersion { client_version, server_version }) = preamble {
@@ -87,20 +108,24 @@ pub(crate) async fn send_hello(
 /// Runs the server's side, and returns the result of `check_token` and the client's protocol.
 pub(crate) async fn answer_hello<T>(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    min_release: ReleaseVersion,
     check_token: impl FnOnce(Option<Token>) -> Result<T, TokenError>,
 ) -> Result<(T, PeerProtocol), ConnectError> {
     let ClientPreamble { max_version, .. } = read_preamble(stream).await?;
     if max_version < *SUPPORTED_VERSIONS.start() {
         return Err(reject_version(stream, max_version, *SUPPORTED_VERSIONS.start()).await);
     }
-    let Hello { min_version, capabilities, token } = read_message(stream, MAX_HANDSHAKE_BYTES).await?;
+    let Hello { min_version, capabilities, token, release } = read_message(stream, MAX_HANDSHAKE_BYTES).await?;
     let Some(version) = select_version(&(min_version..=max_version)) else {
         return Err(reject_version(stream, min_version, PROTOCOL_VERSION).await);
     };
-    let verdict = check_token(token.map(|Named(token)| token)).map_err(Rejection::Token);
-    let answer = verdict.as_ref().map(|_| PeerProtocol { version, capabilities: Capabilities::list_own() });
+    let verdict = match release < min_release {
+        true => Err(Rejection::OutdatedRelease { version: release, min_version: min_release }),
+        false => check_token(token.map(|Named(token)| token)).map_err(Rejection::Token),
+    };
+    let answer = verdict.as_ref().map(|_| PeerProtocol::describe_own(version));
     write_frames(stream, &[encode_message(&Ok::<(), PreambleError>(())), encode_cbor(&answer)]).await?;
-    Ok((verdict.map_err(ConnectError::Rejected)?, PeerProtocol { version, capabilities }))
+    Ok((verdict.map_err(ConnectError::Rejected)?, PeerProtocol { version, capabilities, release }))
 }
 
 async fn read_preamble<T: serde::de::DeserializeOwned>(

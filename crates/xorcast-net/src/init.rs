@@ -116,6 +116,7 @@ impl ClusterSetup {
         let config = ClusterConfig {
             revision: 0,
             emulate_control_rtt: false,
+            min_phone_version: Default::default(),
             replicas_per_phone: None,
             venue,
             coordinators,

@@ -3,6 +3,8 @@
 //! No server can know which others each phone reaches. So a running server moves or restarts only while no request is
 //! open, and never during a match (journal/moves.md).
 
+use std::collections::BTreeSet;
+
 use xorcast_proto::VenueParameters;
 
 use crate::{ClusterConfig, ClusterSurvey, Dependency, ServerId};
@@ -32,7 +34,18 @@ impl ClusterSurvey {
         let exiting_servers: Vec<_> = servers.filter(|&server| self.is_running(server) && is_moved(server)).collect();
         let mut unsafe_changes = current.list_unsafe_changes(next);
         unsafe_changes.extend(exiting_servers.iter().map(|server| format!("move {server}, which is running,")));
+        let versions = BTreeSet::from_iter(self.list_running_servers().map(|(_, report)| report.version.as_str()));
+        let adds_replicas = next.coordinators.len() > current.coordinators.len();
+        let absent_server = self.list_servers().map(|(server, _)| server).find(|&server| !self.is_running(server));
         match exiting_servers[..] {
+            // An earlier release would drop the keys that it lacks, and then disagree under the same revision.
+            _ if versions.len() > 1 && !current.differs_only_in_addresses(next) => ChangeCondition::Refusal(format!(
+                "the servers run the versions {}; only a move is possible until the upgrade is finished",
+                Vec::from_iter(versions).join(" and ")
+            )),
+            _ if adds_replicas && let Some(server) = absent_server => ChangeCondition::Refusal(format!(
+                "cannot add a replica while {server} is down, because all servers must answer; start or move it first"
+            )),
             _ if unsafe_changes.is_empty() => ChangeCondition::None,
             _ if is_live => ChangeCondition::Refusal(format!(
                 "cannot {} in the phase live, because accepted requests could miss their deadline; \
@@ -69,6 +82,12 @@ impl ClusterConfig {
         self.with_live_settings_of(next).describe_differences(next, "").is_some()
     }
 
+    fn differs_only_in_addresses(&self, next: &Self) -> bool {
+        let Self { revision, coordinators, origins, radios, .. } = self.clone();
+        self.describe_differences(next, "").is_none()
+            && *self == Self { revision, coordinators, origins, radios, ..next.clone() }
+    }
+
     fn with_live_settings_of(&self, next: &Self) -> Self {
         let venue = VenueParameters {
             // A venue without a bus has other reserves.
@@ -95,7 +114,8 @@ impl ClusterConfig {
             emulate_control_rtt,
             replicas_per_phone,
             venue,
-            coordinators: _,
+            min_phone_version,
+            coordinators,
             origins,
             radios,
             // Only new connections of phones use them.
@@ -115,6 +135,8 @@ impl ClusterConfig {
             (next.trust != *trust, "change the keys"),
             (next.emulate_control_rtt != *emulate_control_rtt, "change `emulate_control_rtt`"),
             (next.replicas_per_phone != *replicas_per_phone, "change `replicas_per_phone`"),
+            (next.min_phone_version != *min_phone_version, "change `min_phone_version`"),
+            (next.coordinators.len() != coordinators.len(), "add a replica"),
             (next.origins.len() != origins.len(), "add an origin"),
             (next.radios != *radios, "change `radios`"),
         ];
@@ -184,6 +206,8 @@ mod tests {
             (|config| config.emulate_control_rtt = true, "change `emulate_control_rtt`"),
             (|config| config.replicas_per_phone = Some(2), "change `replicas_per_phone`"),
             (|config| config.origins.push(config.origins[0].clone()), "add an origin"),
+            (|config| config.coordinators.push(config.coordinators[0].clone()), "add a replica"),
+            (|config| config.min_phone_version.0[1] = 5, "change `min_phone_version`"),
             (|config| config.radios.clear(), "change `radios`"),
             (|config| config.radios[0].cells.end = 1, "change `radios`"),
             (|config| config.radios[0].address = config.origins[0].http_address.clone(), "change `radios`"),
@@ -230,6 +254,15 @@ mod tests {
             let condition = find_condition(states, edits, is_live);
             assert!(matches!(&condition, ChangeCondition::Refusal(text) if text.contains(expected)), "{condition:?}");
         }
+    }
+
+    #[test]
+    fn only_a_move_is_committed_during_an_upgrade() {
+        let (current, mut survey) = create_survey("-N NNN");
+        survey.replicas.0[2].as_mut().unwrap().report.version = "99.0.0".into();
+        let find_condition = |edit| survey.plan_config_change(&current, &apply_edits(&current, &[edit]), true);
+        assert_eq!(find_condition(MOVE_ORIGIN), ChangeCondition::None);
+        assert!(matches!(find_condition(RAISE_CAP), ChangeCondition::Refusal(text) if text.contains("and 99.0.0")));
     }
 
     /// Makes every replica report the origins' liveness, and then finds the condition of `edit` outside a match.

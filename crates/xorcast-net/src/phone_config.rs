@@ -29,12 +29,24 @@ impl ClusterConfig {
         for addresses in lists.filter_map(|(_, list)| list.as_array_mut()) {
             addresses.retain(|address| address.clone().try_into::<AdvertisedAddress>().is_ok());
         }
-        let config: Self = serde_path_to_error::deserialize(KnownKeys(table.into())).map_err(|error| {
-            ConfigError::Syntax(format!("key `{}`: {}", error.path(), redact_secrets(error.inner().message())))
-        })?;
+        let config = read_known_keys(table)?;
         validate_config(&Self { venue: select_phone_parameters(&config.venue), ..config.clone() })?;
         Ok(config)
     }
+
+    /// Like [`Self::parse`], for the text of another server. During an upgrade, that can have further keys, but only at
+    /// their defaults.
+    pub fn parse_known_keys(text: &str) -> Result<Self, ConfigError> {
+        let config = read_known_keys(parse_toml(text, |_| Ok(()))?)?;
+        validate_config(&config)?;
+        Ok(config)
+    }
+}
+
+fn read_known_keys(table: toml::Table) -> Result<ClusterConfig, ConfigError> {
+    serde_path_to_error::deserialize(KnownKeys(table.into())).map_err(|error| {
+        ConfigError::Syntax(format!("key `{}`: {}", error.path(), redact_secrets(error.inner().message())))
+    })
 }
 
 /// Returns the parameters of `venue` that phones use, with valid values for the others.

@@ -120,6 +120,20 @@ impl ClusterSurvey {
         dependency.unwrap_or(Some(Dependency::NoOpenRequest))
     }
 
+    /// Returns `None` if every server is ready, and each replica is linked to all others, so that any one can stop.
+    pub fn find_missing_redundancy(&self) -> Option<Dependency> {
+        self.list_servers().find_map(|(server, report)| match report {
+            None if self.is_running(server) => Some(Dependency::Answer(server)),
+            None => Some(Dependency::Start(server)),
+            Some(report) if !report.is_ready || self.is_silent_origin(server) => Some(Dependency::Readiness(server)),
+            Some(report) if is_reconnecting(report) => Some(Dependency::Reconnection(server)),
+            Some(_) if server.role == ServerRole::Origin => None,
+            Some(report) => (0..self.replicas.0.len())
+                .find(|index| *index != server.index && !report.connected_replicas.contains(index))
+                .map(|index| Dependency::Link(server, ServerId { index, ..server })),
+        })
+    }
+
     /// Returns the first running server in the order of restarts that has an earlier revision than `target`.
     pub fn find_outdated_server(&self, target: &ClusterConfig) -> Option<ServerId> {
         self.list_working_servers()
@@ -259,6 +273,18 @@ pub(crate) mod tests {
             let servers = survey.list_running_servers().filter(can_restart).map(|(server, _)| server.to_string());
             assert_eq!(Vec::from_iter(servers).join(", "), expected, "{states}");
         }
+    }
+
+    #[test]
+    fn redundancy_needs_every_server_ready_and_linked() {
+        let find_dependency = |states| create_survey(states).1.find_missing_redundancy();
+        assert_eq!(find_dependency("NN NNN"), None);
+        assert_eq!(find_dependency("N- NNN"), Some(Dependency::Start(ORIGINS[1])));
+        assert_eq!(find_dependency("NN NnN"), Some(Dependency::Readiness(REPLICAS[1])));
+        assert_eq!(find_dependency("NN RNN"), Some(Dependency::Reconnection(REPLICAS[0])));
+        let (_, mut survey) = create_survey("NN NNN");
+        survey.replicas.0[0].as_mut().unwrap().report.connected_replicas = vec![2];
+        assert_eq!(survey.find_missing_redundancy(), Some(Dependency::Link(REPLICAS[0], REPLICAS[1])));
     }
 
     #[test]

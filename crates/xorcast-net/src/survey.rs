@@ -178,7 +178,9 @@ impl NodeSample {
         }
         let config = match previous.filter(|previous| previous.report.latest_config == report.latest_config) {
             Some(previous) => previous.config,
-            None => Arc::new(ClusterConfig::parse(&report.latest_config).map_err(|_| SampleError::Incompatible)?),
+            None => {
+                Arc::new(ClusterConfig::parse_known_keys(&report.latest_config).map_err(|_| SampleError::Incompatible)?)
+            }
         };
         Ok(Self {
             clock_offset_s: report.timestamp.seconds_since(sent_at) - clock_error_s,

@@ -48,6 +48,8 @@ pub enum Scope {
     Recovery,
     /// Reads the origins' log archives, and nothing else. The API does not issue it.
     Archive,
+    /// Downloads a backup, and nothing else.
+    Backup,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,7 +97,7 @@ impl Claims {
     /// Checks that the scope includes `required`.
     pub fn require_scope(&self, required: Scope) -> Result<(), TokenError> {
         let is_included = match (self.scope, required) {
-            (Scope::Operator | Scope::Recovery, Scope::Operator | Scope::PhoneIssuer) => true,
+            (Scope::Operator | Scope::Recovery, Scope::Operator | Scope::PhoneIssuer | Scope::Backup) => true,
             (Scope::Operator | Scope::Recovery | Scope::Editor, Scope::Editor | Scope::Viewer) => true,
             (scope, _) => scope == required,
         };

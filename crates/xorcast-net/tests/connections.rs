@@ -7,7 +7,7 @@ use minicbor::bytes::ByteVec;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use xorcast_net::*;
 use xorcast_proto::cbor::encode_cbor;
-use xorcast_proto::{Capabilities, PeerProtocol, PhoneId, PhoneMessage, VenueParameters};
+use xorcast_proto::{PeerProtocol, PhoneId, PhoneMessage, VenueParameters};
 
 const MAX_MESSAGE_BYTES: usize = 1 << 20;
 const PHONE: PhoneId = PhoneId(7);
@@ -174,11 +174,11 @@ async fn later_client_gets_the_highest_common_version_or_both_versions() {
     let setup = start_echo_server();
     let token = setup.issue_token(Scope::Phone(PHONE));
     let encode_hello = |min_version: u16| encode_cbor(&(min_version, [0, 900], token.as_str(), "an unknown field"));
-    let acceptance = encode_cbor(&Ok::<_, ()>(PeerProtocol { version: 5, capabilities: Capabilities::list_own() }));
+    let acceptance = encode_cbor(&Ok::<_, ()>(PeerProtocol::describe_own(5)));
     assert_handshake(&setup, &[&[9, 0], &encode_hello(5)], &[&[0], &acceptance]).await;
     assert_handshake(&setup, &[&[9, 0], &encode_hello(7)], &[&[1, 0, 7, 5]]).await;
     let (reader, _) = connect_phone(&setup, ServerRole::Coordinator, token).await.unwrap();
-    assert_eq!(reader.get_peer_protocol(), &PeerProtocol { version: 5, capabilities: Capabilities::list_own() });
+    assert_eq!(reader.get_peer_protocol(), &PeerProtocol::describe_own(5));
 }
 
 #[tokio::test]

@@ -53,8 +53,17 @@ pub enum RequestError {
     /// No replica accepts the phone. An accepted request ends this way only if its token is revoked.
     #[error("the coordinators refuse this phone: {0}")]
     Unauthorized(Rejection),
+    /// No replica accepts this version of the library. An accepted request never ends this way.
+    #[error("the app needs an upgrade: {0}")]
+    UpgradeRequired(Rejection),
     #[error("the phone has stopped")]
     Stopped,
+}
+
+impl From<Rejection> for RequestError {
+    fn from(rejection: Rejection) -> Self {
+        if rejection.requires_upgrade() { Self::UpgradeRequired(rejection) } else { Self::Unauthorized(rejection) }
+    }
 }
 
 impl RequestError {

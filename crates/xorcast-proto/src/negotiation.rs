@@ -45,6 +45,16 @@ pub struct PeerProtocol {
     pub version: u16,
     #[n(1)]
     pub capabilities: Capabilities,
+    #[n(2)]
+    #[cbor(default)]
+    pub release: crate::ReleaseVersion,
+}
+
+impl PeerProtocol {
+    /// Returns what this release announces if both sides use `version`.
+    pub fn describe_own(version: u16) -> Self {
+        Self { version, capabilities: Capabilities::list_own(), release: crate::ReleaseVersion::get_own() }
+    }
 }
 
 /// Returns the highest version that is in `peer_versions` and in [`SUPPORTED_VERSIONS`].

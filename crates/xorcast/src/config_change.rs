@@ -83,9 +83,10 @@ impl<'a> ConfigChange<'a> {
         save_public_files(&config, &self.api.config)?;
         let is_new =
             |ServerId { role, index }| config.list_addresses(role, index) != self.committed.list_addresses(role, index);
-        // After a move, the other servers can be waiting for the one that the operator has yet to start.
+        // After a move or added replicas, the other servers can be waiting for one that the operator has yet to start.
         let is_move = first_survey.list_servers().any(|(server, _)| is_new(server))
-            && self.committed.describe_differences(&config, "").is_none();
+            && self.committed.describe_differences(&config, "").is_none()
+            || config.coordinators.len() > self.committed.coordinators.len();
         let survey = match is_move {
             true => first_survey,
             false => self.wait_for_rollout(&sampler, &config, &first_survey).await?,

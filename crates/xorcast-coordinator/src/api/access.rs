@@ -26,7 +26,7 @@ pub enum Permission {
     Edit,
     IssuePhoneTokens,
     Operate,
-    /// Like `Operate`, for a read that the audit log records.
+    /// A read of the whole state, which the audit log records.
     Export,
     ServeOrigin,
 }
@@ -52,7 +52,8 @@ pub async fn check_access(
         Permission::Monitor | Permission::View => claims.require_scope(Scope::Viewer),
         Permission::Edit => claims.require_scope(Scope::Editor),
         Permission::IssuePhoneTokens => claims.require_scope(Scope::PhoneIssuer),
-        Permission::Operate | Permission::Export => claims.require_scope(Scope::Operator),
+        Permission::Operate => claims.require_scope(Scope::Operator),
+        Permission::Export => claims.require_scope(Scope::Backup),
         Permission::ServeOrigin => claims.require_scope(Scope::Origin),
     }?;
     // The client chooses when its body ends, so the checks that count come after it.

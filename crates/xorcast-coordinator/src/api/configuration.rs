@@ -14,7 +14,7 @@ use xorcast_net::{
     ChangeCondition, ClusterConfig, ClusterSurvey, NodeReport, RESTART_TIMEOUT, ROLLOUT_POLL_INTERVAL, ServerRole,
     build_client_tls, find_untrusted_server,
 };
-use xorcast_proto::{ContentId, Manifest, Signed};
+use xorcast_proto::{ContentId, Manifest, ReleaseVersion, Signed};
 
 use super::body::{BoundedList, MAX_LIST_LENGTH};
 use super::committer::Committer;
@@ -80,6 +80,12 @@ pub async fn set_config(
         return Err(CommandError::StaleConfig { revision: current.revision }.into());
     }
     current.validate_successor(&next).map_err(HttpError::for_invalid_input)?;
+    let (min_version, own_version) = (next.min_phone_version, ReleaseVersion::get_own());
+    if min_version > own_version {
+        let cause =
+            format!("`min_phone_version` is {min_version}; expected at most the servers' version, {own_version}");
+        return Err(HttpError::for_invalid_input(cause));
+    }
     let permitted_trusts = [current.trust.clone(), current.trust.without_previous_keys()];
     if !permitted_trusts.contains(&next.trust) && !current.trust.can_rotate_to(&next.trust) {
         let cause = "`trust` has other keys or another authority; expected the cluster's, or a step of `xorcast keys`";

@@ -13,13 +13,13 @@ use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::{MetricType, TypedMetric};
 use prometheus_client::registry::Registry;
-use xorcast_api::{Phase, Status};
+use xorcast_api::{Phase, PlacementProgress, Readiness, Status};
 use xorcast_control::{CellCounters, CellStatistics};
 use xorcast_planner::PlannerStatistics;
 use xorcast_proto::{DurationHistogram, MAX_TERMS, RefusalReason, RequestCounts, SourceBytes};
 
 use super::handler::ContextState;
-use super::status::build_status;
+use super::status::{build_status, get_cached_progress, get_cached_readiness};
 use crate::context::Context;
 use crate::metrics::Metrics;
 
@@ -27,14 +27,20 @@ const STARTUP_LIMITS_S: [f64; 16] =
     [0.1, 0.15, 0.2, 0.25, 0.3, 0.4, 0.5, 0.6, 0.75, 1.0, 1.5, 2.0, 3.0, 5.0, 10.0, 20.0];
 
 pub async fn get_metrics(State(context): ContextState) -> impl IntoResponse {
+    // The queries read every phone's record, so only one replica runs them, and never during a match.
+    let is_leader = context.raft.get_status().leader == Some(context.peers.own_index);
+    let (progress, readiness) = match is_leader && context.venue.read_state().get_phase() == Phase::Placement {
+        true => (get_cached_progress(&context).await, get_cached_readiness(&context).await),
+        false => (None, None),
+    };
     let mut registry = Registry::with_prefix("xorcast");
-    registry.register_collector(Box::new(ReplicaCollector(context)));
+    registry.register_collector(Box::new(ReplicaCollector(context, progress.zip(readiness))));
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to a String cannot fail");
     ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
 }
 
-struct ReplicaCollector(Arc<Context>);
+struct ReplicaCollector(Arc<Context>, Option<(Arc<PlacementProgress>, Arc<Readiness>)>);
 
 impl fmt::Debug for ReplicaCollector {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -48,6 +54,7 @@ impl Collector for ReplicaCollector {
         let mut writer = MetricWriter(encoder);
         let status = build_status(&self.0);
         writer.write_status(&status)?;
+        self.1.iter().try_for_each(|(progress, readiness)| writer.write_readiness(progress, readiness))?;
         // While the replica replays its log, the totals are lower than before, which would read as a counter reset.
         if status.is_ready {
             let counts = self.0.venue.read_state().get_replica_totals(status.replica);
@@ -69,6 +76,8 @@ impl MetricWriter<'_> {
             ("leader", "1 if the replica is the Raft leader", (status.leader == Some(status.replica)).into()),
             ("raft_term", "The Raft term", status.term as usize),
             ("raft_applied_index", "The last applied log index", status.applied_log_index as usize),
+            ("replicas", "Replicas in the configuration", status.replicas.len()),
+            ("problems", "Faults that need an operator", status.problems.len()),
             ("reachable_replicas", "Replicas in two-way contact, this one included", reachable_count),
             ("planned_cells", "Cells that the replica plans", status.planned_cells.len()),
             ("peering_enabled", "1 if phones may transmit", status.is_peering_enabled.into()),
@@ -82,9 +91,33 @@ impl MetricWriter<'_> {
         }
         let origins = status.origins.iter().map(|origin| ConstGauge::new(i64::from(origin.is_alive))).enumerate();
         self.write_family("origin_alive", "1 if some replica receives the origin's reports", "origin", origins)?;
+        let lags = status.archive_lags.iter().enumerate();
+        let lags = lags.filter_map(|(index, &lag)| Some((index, ConstGauge::new(lag? as i64))));
+        self.write_family("archive_lag_entries", "Applied log entries that the archive lacks", "origin", lags)?;
+        let servers = status.origin_versions.iter().flatten().chain([&status.server_version]);
+        let versions = BTreeMap::from_iter(servers.map(|server| (&server.version, ConstGauge::new(1))));
+        self.write_family("server_version", "1 if this replica or an origin runs the version", "version", versions)?;
+        let phones = status.phone_counts_by_version.iter().map(|(key, &count)| (key, ConstGauge::new(count as i64)));
+        self.write_family("phones_by_version", "Connected phones by their library's version", "version", phones)?;
         let phases = [Phase::Placement, Phase::Live, Phase::Closed];
         let phases = phases.map(|phase| (phase.as_str(), ConstGauge::new(i64::from(phase == status.phase))));
         self.write_family("phase", "1 for the phase of the match", "phase", phases)
+    }
+
+    fn write_readiness(&mut self, progress: &PlacementProgress, readiness: &Readiness) -> fmt::Result {
+        for (name, help, value) in [
+            ("expected_phones", "Phones that count for the next match", progress.enrolled_phone_count as u64),
+            ("complete_phones", "Those that have their whole assignment", progress.complete_phone_count as u64),
+            ("assigned_pieces", "Pieces in their assignments", progress.assigned_piece_count),
+            ("recorded_pieces", "Assigned pieces with a committed record", progress.recorded_piece_count),
+            ("unplaced_clips", "Clips that no phone stores", progress.unplaced_clip_count as u64),
+        ] {
+            self.write_metric(name, help, &ConstGauge::new(value as i64))?;
+        }
+        let cells = readiness.cells.iter().filter(|_| readiness.clip_count > 0);
+        let shares =
+            cells.map(|cell| (cell.cell, ConstGauge::new(cell.at_forecast_refusals.rebuildable_request_share)));
+        self.write_family("cell_ready_ratio", "Share of the forecast that needs no origin", "cell", shares)
     }
 
     fn write_driver_metrics(&mut self, metrics: &Metrics) -> fmt::Result {

@@ -1,5 +1,6 @@
 //! Handlers that report on the cluster, and those that origins call.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use axum::Json;
@@ -67,6 +68,7 @@ pub fn build_status(context: &Context) -> Status {
         clip_count: state.count_clips(),
         enrolled_phone_count: state.count_enrolled_phones(),
         connected_phone_count,
+        phone_counts_by_version: context.metrics.phone_versions.list_counts(),
         open_request_count: state.count_open_requests().max(planned_request_count),
         origins: state.list_origin_statuses(),
         lost_clip_count: state.list_lost_clips().len(),
@@ -113,6 +115,16 @@ pub async fn get_cell_readiness(State(context): ContextState) -> JsonResult<xorc
         state.get_readiness(&context.get_parameters())
     })
     .await
+}
+
+pub async fn get_cached_progress(context: &Arc<Context>) -> Option<Arc<PlacementProgress>> {
+    let query = get_placement_progress(State(context.clone()));
+    context.monitor.placement.get_result(async { Some(query.await.ok()?.0) }).await
+}
+
+pub async fn get_cached_readiness(context: &Arc<Context>) -> Option<Arc<xorcast_api::Readiness>> {
+    let query = get_cell_readiness(State(context.clone()));
+    context.monitor.readiness.get_result(async { Some(query.await.ok()?.0) }).await
 }
 
 pub async fn get_phone_placement(

@@ -59,6 +59,7 @@ pub async fn issue_token(
         TokenScope::Viewer => Scope::Viewer,
         TokenScope::Origin => Scope::Origin,
         TokenScope::PhoneIssuer => Scope::PhoneIssuer,
+        TokenScope::Backup => Scope::Backup,
     };
     let find_cell = |seat: String| {
         let cell = context.venue.read_state().get_seats().get(&normalize_id(&seat)).copied();

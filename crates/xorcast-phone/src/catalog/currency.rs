@@ -99,7 +99,7 @@ impl Catalog {
         tokio::select! {
             biased;
             Ok(Some(rejection)) = async { rejection.wait_for(Option::is_some).await.map(|value| *value) } => {
-                Err(RequestError::Unauthorized(rejection))
+                Err(rejection.into())
             }
             answer = tokio::time::timeout(DECISION_TIMEOUT, query) => answer.or(Err(UNAVAILABLE)),
         }

@@ -27,8 +27,17 @@ const LINGER_DURATION: Duration = Duration::from_secs(1);
 const CONFIG_POLL_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl super::Driver {
+    /// Runs a link for each replica, also for those that a later configuration adds.
+    pub(super) async fn run_replica_links(self: Arc<Self>) {
+        let (mut updates, mut links) = (self.credentials.subscribe(), JoinSet::new());
+        for replica in (0..=u8::MAX).map(ReplicaIndex) {
+            drop(updates.wait_for(|latest| latest.cluster.coordinators.len() > replica.0.into()).await);
+            links.spawn(self.clone().run_replica_link(replica));
+        }
+    }
+
     /// Keeps a connection to `replica` while the phone is in a cell that needs it.
-    pub(super) async fn run_replica_link(self: Arc<Self>, replica: ReplicaIndex) {
+    async fn run_replica_link(self: Arc<Self>, replica: ReplicaIndex) {
         let get_address =
             |credentials: &Credentials| credentials.cluster.coordinators[usize::from(replica.0)].phone_address.clone();
         let mut updates = self.credentials.subscribe();

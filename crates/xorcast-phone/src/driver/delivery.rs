@@ -229,7 +229,7 @@ impl Driver {
     fn fail_requests_if_rejected(&self) {
         let Some(rejection) = find_effective_rejection(&self.status.borrow()) else { return };
         let is_revoked = rejection == REVOCATION;
-        self.fail_requests(RequestError::Unauthorized(rejection), |request| is_revoked || !request.is_accepted());
+        self.fail_requests(rejection.into(), |request| is_revoked || !request.is_accepted());
     }
 
     /// `replica` has refused a connection with `token`. That is ignored if the phone has since got another token.

@@ -33,7 +33,7 @@ use tokio::task::JoinSet;
 use xorcast_net::{generate_random_bytes, get_thread_cpu_time};
 use xorcast_origin_client::FetchClient;
 use xorcast_phone_core::PhoneConfig;
-use xorcast_proto::{CellId, PhoneId, ReplicaIndex, Timestamp};
+use xorcast_proto::{CellId, PhoneId, Timestamp};
 
 use self::configuration::{Credentials, load_dialer, load_latest_credentials};
 use self::delivery::{DeliveryState, OutputQueues};
@@ -179,9 +179,7 @@ impl Driver {
         tasks.spawn(driver.catalog.clone().run_tasks(reserve_bytes, set_live));
 
         tasks.spawn(driver.clone().run_credential_writer(options.clone()));
-        for replica in (0..cluster.coordinators.len() as u8).map(ReplicaIndex) {
-            tasks.spawn(driver.clone().run_replica_link(replica));
-        }
+        tasks.spawn(driver.clone().run_replica_links());
         tasks.spawn(driver.clone().run_route_monitor());
         tasks.spawn(
             driver.clone().run_fetches(

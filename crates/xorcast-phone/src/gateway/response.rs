@@ -59,6 +59,7 @@ impl From<RequestError> for HttpError {
             ),
             RequestError::Cancelled | RequestError::Stopped => (StatusCode::SERVICE_UNAVAILABLE, Some(1)),
             RequestError::Failed(DownloadError::Storage(_)) => (StatusCode::INSUFFICIENT_STORAGE, None),
+            RequestError::UpgradeRequired(_) => (StatusCode::UPGRADE_REQUIRED, None),
             RequestError::Failed(_) | RequestError::Unauthorized(_) => (StatusCode::BAD_GATEWAY, None),
         };
         let mut headers = Vec::from_iter(retry_after_s.map(|seconds| (header::RETRY_AFTER, seconds.to_string())));

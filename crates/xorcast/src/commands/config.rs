@@ -14,6 +14,7 @@ use crate::wait_arguments::WaitArguments;
 
 /// Holds the number of cells that `add-cell` sets, until that command has succeeded.
 const PENDING_CELL_FILE: &str = "pending-cell-count";
+const HOST_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -27,7 +28,7 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Change keys of the [venue] table.
+    /// Change keys of the [venue] table, or `min_phone_version`.
     ///
     /// A change that can take capacity from accepted requests waits until none is open, and is refused in the phase live.
     Set {
@@ -37,6 +38,19 @@ enum Action {
     },
     /// Add a cell after the last one.
     AddCell,
+    /// Add replicas after the last one, outside a match.
+    ///
+    /// The cluster serves nobody from the commit until you have started all of them. A replica cannot be removed.
+    AddReplicas {
+        #[arg(value_name = "HOST", required = true)]
+        hosts: Vec<String>,
+        /// The new replicas take consecutive ports from this one [default: each takes the ports of replica 0].
+        #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+        first_port: Option<u16>,
+        /// Add a host although it neither accepts nor refuses a connection from this machine.
+        #[arg(long)]
+        allow_unreachable: bool,
+    },
     /// Give a server another host. Its running process exits.
     Move {
         #[arg(ignore_case = true)]
@@ -123,6 +137,12 @@ pub fn run(Arguments { api, wait, action }: Arguments) -> anyhow::Result<()> {
                 config.venue.cell_count = record_cell_addition(&pending_path, config.venue.cell_count)?;
             }
             Action::Advertise { venue, public } => config.advertised = AdvertisedAddresses { venue, public },
+            Action::AddReplicas { hosts, first_port, allow_unreachable } => {
+                add_replicas(&mut config, &hosts, first_port)?;
+                for replica in config.coordinators.iter().rev().take(hosts.len()).filter(|_| !allow_unreachable) {
+                    check_host(&replica.api_address).await?;
+                }
+            }
             Action::Nginx { .. } => unreachable!("it needs no cluster"),
             Action::Move { role, index, host, first_port } => move_server(&mut config, role, index, &host, first_port)?,
         }
@@ -171,10 +191,34 @@ fn set_parameter(config: &mut ClusterConfig, setting: &str) -> anyhow::Result<()
         !key.contains("geometry") && !["symbol_bytes", "stripe_count"].contains(&key),
         "the geometry cannot change, because stored pieces depend on it"
     );
+    if key == "min_phone_version" {
+        config.min_phone_version = text.trim_matches('"').parse()?;
+        return Ok(());
+    }
     let mut venue = toml::Table::try_from(&config.venue)?;
     venue.insert(key.to_owned(), text.parse().unwrap_or_else(|_| text.into()));
     config.venue = venue.try_into()?;
     Ok(())
+}
+
+fn add_replicas(config: &mut ClusterConfig, hosts: &[String], first_port: Option<u16>) -> anyhow::Result<()> {
+    for (host, offset) in hosts.iter().zip((0u32..).step_by(3)) {
+        let first_port = first_port.map(|port| u16::try_from(u32::from(port) + offset + 2).map(|port| port - 2));
+        config.coordinators.push(config.coordinators[0].clone());
+        let first_port = first_port.transpose().context("the ports from --first-port exceed 65535")?;
+        move_server(config, Role::Replica, config.coordinators.len() - 1, host, first_port)?;
+    }
+    Ok(xorcast_net::validate_config(config)?)
+}
+
+/// The cluster would wait for a misspelled host, and could then commit no correction.
+async fn check_host(address: &Address) -> anyhow::Result<()> {
+    match tokio::time::timeout(HOST_TIMEOUT, address.connect()).await.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+        Err(error) if error.kind() != std::io::ErrorKind::ConnectionRefused => {
+            anyhow::bail!("cannot reach {address}: {error}; correct the host, or add --allow-unreachable")
+        }
+        _ => Ok(()),
+    }
 }
 
 fn move_server(

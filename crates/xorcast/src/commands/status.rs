@@ -1,21 +1,29 @@
 //! `xorcast status`
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use tokio::task::JoinSet;
 use xorcast_api::{ApiClient, ApiError, Problem, Status};
-use xorcast_proto::ReplicaIndex;
+use xorcast_net::{ClusterConfig, ClusterSampler, ROLLOUT_POLL_INTERVAL, Token};
+use xorcast_proto::{ReleaseVersion, ReplicaIndex};
 
-use crate::api_command::{ApiArguments, format_table};
+use crate::api_command::{ApiArguments, block_on, format_table};
+use crate::wait_arguments::create_wait_reporter;
 
 /// A new connection takes three round trips.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// A restarted replica has its phones back at this percentage of the highest count, which changes between two queries.
+const MIN_PHONE_PERCENT: usize = 90;
 
 #[derive(clap::Args)]
 pub struct Arguments {
+    /// First wait until every server is ready and has its phones, so that another can stop. Fail after this time.
+    #[arg(long, value_name = "DURATION", num_args = 0..=1, default_missing_value = "2m")]
+    wait: Option<humantime::Duration>,
     #[command(flatten)]
     api: ApiArguments,
 }
@@ -27,8 +35,13 @@ pub enum ReplicaReport {
     Failure { replica: ReplicaIndex, is_ready: bool, error: String },
 }
 
-pub fn run(Arguments { api }: Arguments) -> anyhow::Result<()> {
-    let replica_count = api.load_credentials()?.0.coordinators.len();
+pub fn run(Arguments { wait, api }: Arguments) -> anyhow::Result<()> {
+    let (config, token) = api.load_credentials()?;
+    let wait_result = match wait {
+        Some(timeout) => block_on(wait_for_redundancy(&config, &token, *timeout))?,
+        None => Ok(()),
+    };
+    let replica_count = config.coordinators.len();
     let reports = api.call_api(async |client| fetch_settled_reports(client, replica_count).await)?;
     let serving: Vec<_> = reports.iter().filter_map(get_serving_status).collect();
     api.print_result(&reports, |reports| {
@@ -36,8 +49,13 @@ pub fn run(Arguments { api }: Arguments) -> anyhow::Result<()> {
         let header = ["REPLICA", "CELLS", "CONNECTED PHONES", "LOG INDEX", "STATE"];
         let (problems, summary) = (format_problems(newest, reports), newest.map(format_summary).unwrap_or_default());
         let replicas = format_table(header, reports.iter().map(format_row));
-        format!("{problems}{summary}{replicas}\n\n{}", format_versions(newest, reports))
+        format!(
+            "{problems}{summary}{replicas}\n\n{}{}",
+            format_versions(newest, reports),
+            format_phone_versions(reports)
+        )
     })?;
+    wait_result?;
     anyhow::ensure!(
         serving.len() > replica_count / 2,
         "{} of {replica_count} replicas are ready, which is no majority",
@@ -47,6 +65,31 @@ pub fn run(Arguments { api }: Arguments) -> anyhow::Result<()> {
     let can_commit = serving.iter().any(|status| status.leader == Some(status.replica) && !status.is_commit_stalled);
     anyhow::ensure!(can_commit, "the leader cannot commit to the log");
     Ok(())
+}
+
+async fn wait_for_redundancy(config: &ClusterConfig, token: &Token, timeout: Duration) -> anyhow::Result<()> {
+    let (sampler, client) = (ClusterSampler::new(config)?, ApiClient::for_cluster(config, token)?);
+    let (deadline, report_wait) = (Instant::now() + timeout, create_wait_reporter());
+    loop {
+        let dependency = match sampler.fetch_survey().await.find_missing_redundancy() {
+            Some(dependency) => Some(dependency.to_string()),
+            None => find_missing_service(&fetch_reports(client.clone(), config.coordinators.len()).await?, config),
+        };
+        let Some(dependency) = dependency else { return Ok(()) };
+        anyhow::ensure!(Instant::now() < deadline, "still waiting for {dependency} after {timeout:?}");
+        report_wait(&format!("waiting for {dependency}"));
+        tokio::time::sleep(ROLLOUT_POLL_INTERVAL).await;
+    }
+}
+
+/// Returns what the ready replicas still wait for. With `replicas_per_phone`, their phone counts differ anyway.
+fn find_missing_service(reports: &[ReplicaReport], config: &ClusterConfig) -> Option<String> {
+    let statuses = reports.iter().filter_map(get_status);
+    let max_count = statuses.clone().map(|status| status.connected_phone_count).max().unwrap_or_default();
+    let lacks_phones = |status: &&Status| 100 * status.connected_phone_count < MIN_PHONE_PERCENT * max_count;
+    let replica = statuses.filter(|_| config.replicas_per_phone.is_none()).find(lacks_phones);
+    let dependency = replica.map(|status| format!("phones to reconnect to replica {}", status.replica));
+    dependency.or_else(|| (!has_leader(reports)).then(|| "a leader".to_owned()))
 }
 
 fn has_leader(reports: &[ReplicaReport]) -> bool {
@@ -116,6 +159,22 @@ fn format_versions(newest: Option<&Status>, reports: &[ReplicaReport]) -> String
         None => [format!("{role} {index}"), "-".into(), "-".into()],
     });
     format_table(["SERVER", "VERSION", "CONFIGURATION"], rows)
+}
+
+/// A phone connects to several replicas, so their counts cannot be summed.
+fn format_phone_versions(reports: &[ReplicaReport]) -> String {
+    let counts = reports.iter().map(|report| Some(&get_status(report)?.phone_counts_by_version));
+    let versions = BTreeSet::from_iter(counts.clone().flatten().flat_map(BTreeMap::keys));
+    let format_row = |version: &&ReleaseVersion| {
+        let format_count = |own: &BTreeMap<_, usize>| own.get(*version).unwrap_or(&0).to_string();
+        [version.to_string(), Vec::from_iter(counts.clone().map(|own| own.map_or("-".into(), format_count))).join(" ")]
+    };
+    match versions.is_empty() {
+        true => String::new(),
+        false => {
+            format!("\n\n{}", format_table(["LIBRARY", "PHONES AT EACH REPLICA"], versions.iter().map(format_row)))
+        }
+    }
 }
 
 fn format_summary(status: &Status) -> String {

@@ -58,14 +58,15 @@ async fn each_endpoint_admits_only_valid_tokens_of_its_documented_scope() -> Res
         (Some(revoked_token), "revoked"),
     ];
     let included_scopes = [
-        (Scope::Operator, "operator editor viewer phone-issuer"),
-        (Scope::Recovery, "operator editor viewer phone-issuer"),
+        (Scope::Operator, "operator editor viewer phone-issuer backup"),
+        (Scope::Recovery, "operator editor viewer phone-issuer backup"),
         (Scope::PhoneIssuer, "phone-issuer"),
         (Scope::Editor, "editor viewer"),
         (Scope::Viewer, "viewer"),
         (Scope::Origin, "origin viewer"),
         (Scope::Phone(PhoneId(1)), ""),
         (Scope::Archive, ""),
+        (Scope::Backup, "backup"),
     ];
     let endpoints = list_documented_endpoints();
     assert!(endpoints.len() >= 35);
@@ -166,6 +167,25 @@ async fn status_names_a_server_of_an_earlier_release() -> Result<()> {
         Ok(problems.iter().any(|problem| problem.remedy.contains("same release on origin 0")))
     };
     wait_until("the problem", TIMEOUT, is_named).await
+}
+
+#[tokio::test]
+async fn alert_rules_use_only_metrics_that_the_leader_or_an_origin_serves() -> Result<()> {
+    let cluster = start_cluster(1).await?;
+    ScriptedPhone::connect(&cluster.setup, 0, PhoneId(1)).await?.request_assignment(CellId(0)).await?;
+    let (config, token) = (&cluster.setup.config, cluster.setup.issue_token(Scope::Viewer));
+    let request = build_https_client(config, ServerRole::Origin, Some(&token))?;
+    let origin_metrics =
+        request.get(config.origins[0].http_address.format_url("/metrics")).send().await?.text().await?;
+    let words =
+        include_str!("../../../../deploy/prometheus/rules.yml").split(|c: char| !c.is_alphanumeric() && c != '_');
+    let names = Vec::from_iter(words.filter(|word| word.starts_with("xorcast_")));
+    let has_all_metrics = || async {
+        let metrics = send_request(&cluster, Some(&token), "GET /metrics", "").await?.1 + &origin_metrics;
+        let is_served = |name: &str| metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name));
+        names.iter().find(|name| !is_served(name)).map_or(Ok(true), |name| Err(anyhow::anyhow!("{name} is missing")))
+    };
+    wait_until("the metrics", TIMEOUT, has_all_metrics).await
 }
 
 #[tokio::test]

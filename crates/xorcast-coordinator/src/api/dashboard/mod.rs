@@ -22,7 +22,7 @@ use self::view::{
     describe_cells, describe_clips, describe_origins, describe_placement, describe_readiness, describe_replicas,
 };
 use super::handler::ContextState;
-use super::status::{build_status, get_cell_readiness, get_placement_progress};
+use super::status::{build_status, get_cached_progress, get_cached_readiness};
 use crate::monitor::ReplicaStatistics;
 
 /// Lets a browser present a token as the password of HTTP Basic authentication. It applies to the dashboard only,
@@ -54,14 +54,8 @@ pub async fn get_statistics(State(context): ContextState) -> Json<ReplicaStatist
 
 pub async fn get_page(State(context): ContextState) -> Response {
     let (status, parameters, monitor) = (build_status(&context), &context.get_parameters(), &context.monitor);
-    let query = get_placement_progress(State(context.clone()));
-    let progress = monitor.placement.get_result(async { Some(query.await.ok()?.0) }).await;
-    let readiness = if status.phase == Phase::Placement {
-        let query = get_cell_readiness(State(context.clone()));
-        Some(monitor.readiness.get_result(async { Some(query.await.ok()?.0) }).await)
-    } else {
-        None
-    };
+    let progress = get_cached_progress(&context).await;
+    let readiness = if status.phase == Phase::Placement { Some(get_cached_readiness(&context).await) } else { None };
     let (cell_totals, clips) = {
         let state = context.venue.read_state();
         (state.list_cell_totals(parameters.cell_count), describe_clips(&state))

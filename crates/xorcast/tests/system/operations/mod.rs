@@ -1,6 +1,8 @@
 //! Changes of the configuration and of the keys in a running cluster, wrong clocks, and servers that disagree.
 
 mod access;
+#[cfg(target_os = "linux")]
+mod added_replicas;
 mod archives;
 mod attendance;
 #[cfg(target_os = "linux")]
@@ -18,6 +20,7 @@ mod repeated_commands;
 #[cfg(target_os = "linux")]
 mod restore_sequences;
 mod restores;
+mod rolling_upgrade;
 mod safe_changes;
 #[cfg(target_os = "linux")]
 mod stalled_disk;

@@ -43,7 +43,7 @@ const START_LOAD: &str = r#"
     wait_for_load
 "#;
 
-async fn run_load_script(script: &str) {
+pub(super) async fn run_load_script(script: &str) {
     let output = run_cluster_script(&format!("{START_LOAD}\n{script}")).await;
     println!("{}", output.lines().rfind(|line| line.ends_with(" refused")).unwrap());
 }
