@@ -163,6 +163,8 @@ END
         LD_PRELOAD=$PWD/block.so BLOCKED_PORT=${origin_urls[1]##*:} start_server origin-0
         wait_until "call_api ${origin_urls[0]}/readyz"; wait_for_servers
         xorcast phase closed
+        xorcast config set origin_mbit_s=1000000 --timeout 60s
+        wait_until "call_api ${origin_urls[0]}/metrics | grep -E '^xorcast_origin_cap_bytes_per_second 125000000000'"
         xorcast config set origin_mbit_s=500 --timeout 60s
         "#,
     )
