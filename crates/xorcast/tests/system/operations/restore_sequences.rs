@@ -21,6 +21,15 @@ const FUNCTIONS: &str = r#"
         sort -u identifiers.txt | cut -d ' ' -f 3 | sort | uniq -d | diff - /dev/null
         sort -u identifiers.txt | cut -d ' ' -f 1,2 | sort | uniq -d | diff - /dev/null
     }
+    # The copy keeps the restore's revision from the servers.
+    restore_one_replica() {
+        cp hosts/coordinator-$1/{cluster,restored}.toml
+        xorcast restore $2 --accept-data-loss --config hosts/coordinator-$1/restored.toml --data-directory $(get_directory $1)
+    }
+    discard_restore() {
+        wait_for_status "replica $1 has a restored data directory, but replica . has other state"
+        kill_replicas $1; rm -r $(get_directory $1); start_replicas $1
+    }
     revoke_token() {
         xorcast token issue viewer > $1.token; xorcast token revoke --file $1.token; revoked_names+=($1)
     }
@@ -83,26 +92,34 @@ impl Model {
         self.clip_ids = clip_ids;
     }
 
-    /// Gives `replica` an empty directory or an old one, while the others run, restart or reboot.
+    /// Gives `replica` an empty directory, an old one or a backup, while the others run, restart or reboot.
+    /// The backup never displaces their state.
     fn add_replacement(&mut self, step: usize, replica: usize) {
         let (others, fault) = ([(replica + 1) % 3, (replica + 2) % 3], self.random.usize(..3));
         let stopped = if fault == 0 { replica.to_string() } else { "0 1 2".to_owned() };
         let old_directory = self.random.choice(&self.old_directories[replica]).cloned();
         self.add_line(&format!("kill_replicas {stopped}"));
         self.move_directory_away(step, replica);
+        let mut restored_backup = None;
         match (self.random.usize(..4), old_directory) {
             (0, _) => {}
             (1 | 2, Some(path)) => {
                 self.old_directories[replica].retain(|other| *other != path);
                 self.add_line(&format!("mv {path} $(get_directory {replica})"));
             }
-            // A restore beside other replicas' state is refused. The draw keeps each seed's later steps.
-            _ => _ = self.random.choice(&self.backups),
+            _ => restored_backup = self.random.choice(&self.backups).map(|(name, _)| name.clone()),
+        }
+        if let Some(name) = &restored_backup {
+            let refusal = if fault == 0 { "expect_error 'a replica is running' " } else { "" };
+            self.add_line(&format!("{refusal}restore_one_replica {replica} {name}"));
         }
         if fault == 2 {
             others.iter().for_each(|other| self.add_line(&format!("rm $(get_directory {other})/start-marker")));
         }
         self.add_line(&format!("start_replicas {stopped}"));
+        if restored_backup.is_some() && fault != 0 {
+            self.add_line(&format!("discard_restore {replica}"));
+        }
     }
 
     fn move_directory_away(&mut self, step: usize, replica: usize) {
