@@ -1,8 +1,12 @@
-//! The bodies of the catalog's endpoints. The replicated log stores the requests, so no field may be skipped.
+//! The bodies of the catalog's endpoints. The replicated log stores the requests.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use xorcast_proto::{ContentId, Hash, Manifest, MediaType, Signed};
+use xorcast_proto::{
+    ClipError, ContentId, Hash, MAX_METADATA_BYTES, Manifest, MediaType, Signed, validate_subtitles, validate_title,
+};
+
+use crate::{ClipMetadata, ClipTime, Subtitles};
 
 /// The path at which an origin takes encoding hashes, restarts their retention times, and returns those that it stores.
 pub const RETENTION_PATH: &str = "/v1/retention";
@@ -20,6 +24,32 @@ pub struct Publication {
     pub details: ClipDetails,
     #[serde(default)]
     pub expected_version: crate::ExpectedVersion,
+}
+
+/// The query of a publication in one request, whose body is the file. The fields are the command's options.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct UploadQuery {
+    pub title: Option<String>,
+    pub forecast_weight: Option<f64>,
+    /// For a file that states none: seconds, `M:SS` or `H:MM:SS`.
+    pub duration: Option<String>,
+    /// A JSON object.
+    pub metadata: Option<String>,
+    pub available_from: Option<ClipTime>,
+    pub expires_at: Option<ClipTime>,
+    pub allow_shorter: bool,
+    pub allow_type_change: bool,
+    pub allow_single_copy: bool,
+    /// Leaves a video without a poster and a low rendition.
+    pub no_generate: bool,
+}
+
+/// The response to a publication in one request.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UploadResult {
+    pub clip: Clip,
+    pub warnings: Vec<String>,
 }
 
 /// The query of a request that is one of several, which commit all of their clips or none.
@@ -72,7 +102,7 @@ pub struct ClipUpdate {
     pub details: ClipDetails,
 }
 
-/// `None` changes nothing. A new version inherits the title and the poster.
+/// `None` changes nothing. A new version inherits the title, the poster, the metadata and the times.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ClipDetails {
@@ -85,6 +115,32 @@ pub struct ClipDetails {
     pub low_rendition: Option<LowRendition>,
     /// `low_rendition` can only give the current low rendition's file other segments. Another file is ignored.
     pub keeps_low_file: bool,
+    /// Replaces all of the version's subtitles.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub subtitles: Option<Vec<Subtitles>>,
+    /// An empty object removes it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub metadata: Option<ClipMetadata>,
+    /// Until then, the clip is placed, but neither listed nor played.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub available_from: Option<ClipTime>,
+    /// The clip is then taken down.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub expires_at: Option<ClipTime>,
+}
+
+impl ClipDetails {
+    /// Checks the title, the subtitles and the metadata.
+    pub fn validate_texts(&self) -> Result<(), ClipError> {
+        self.title.as_deref().map_or(Ok(()), validate_title)?;
+        validate_subtitles(
+            self.subtitles.as_deref().unwrap_or_default().iter().map(|file| (&*file.language, &*file.text)),
+        )?;
+        match self.metadata.as_ref().map_or(0, |metadata| metadata.as_str().len()) {
+            0..=MAX_METADATA_BYTES => Ok(()),
+            byte_count => Err(ClipError::MetadataTooLarge(byte_count)),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -129,6 +185,17 @@ pub struct Clip {
     pub poster_bytes: Option<usize>,
     /// It has the original's `clip_id`, `version` and `forecast_weight`.
     pub low_rendition: Option<Box<Clip>>,
+    #[serde(default)]
+    pub subtitle_languages: Vec<String>,
+    #[serde(default)]
+    pub metadata: Option<ClipMetadata>,
+    #[serde(default)]
+    pub available_from: Option<ClipTime>,
+    #[serde(default)]
+    pub expires_at: Option<ClipTime>,
+    /// The coordinator has not yet reached `available_from`.
+    #[serde(default)]
+    pub is_embargoed: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -6,6 +6,7 @@ mod catalog;
 #[cfg(feature = "client")]
 mod client;
 mod clip_id;
+mod clip_values;
 mod connectivity;
 #[cfg(feature = "client")]
 mod dashboard_proxy;
@@ -22,6 +23,7 @@ pub use catalog::*;
 #[cfg(feature = "client")]
 pub use client::{ApiClient, ApiError, DASHBOARD_PATH, DEFAULT_WAIT_TIMEOUT};
 pub use clip_id::{KnownClipIds, compose_clip_id};
+pub use clip_values::*;
 pub use connectivity::*;
 #[cfg(feature = "client")]
 pub use dashboard_proxy::DashboardProxy;

@@ -61,14 +61,23 @@ impl Listing {
         self.buckets.iter().flat_map(|bucket| decode_bucket(bucket))
     }
 
+    /// Like [`Self::list_clips`], and also lists the placeholders of embargoed clips.
+    pub fn list_entries(&self) -> impl Iterator<Item = ListedClip> {
+        self.buckets.iter().flat_map(|bucket| decode_entries(bucket))
+    }
+
     /// Lists the clips of the buckets that differ from those of `other`.
     pub fn list_clips_of_other_buckets(&self, other: &Self) -> impl Iterator<Item = ListedClip> {
         self.list_other_buckets(&other.digests).flat_map(|(_, bucket)| decode_bucket(&bucket))
     }
 }
 
-/// A bucket that does not decode counts as empty.
 fn decode_bucket(bucket: &[u8]) -> Vec<ListedClip> {
+    decode_entries(bucket).into_iter().filter(|clip| !clip.is_placeholder()).collect()
+}
+
+/// A bucket that does not decode counts as empty.
+fn decode_entries(bucket: &[u8]) -> Vec<ListedClip> {
     decode_cbor(bucket).ok().flatten().unwrap_or_default()
 }
 

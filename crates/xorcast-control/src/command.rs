@@ -39,6 +39,10 @@ pub enum Command {
     TakeDown {
         clip_ids: Vec<String>,
     },
+    /// Ends the embargoes that are over at `now`, and takes down the clips that have expired.
+    ApplyClipTimes {
+        now: Timestamp,
+    },
     /// Changes all weights or none. A clip that has been taken down has its weight when it is published again.
     SetForecast(Vec<Forecast>),
     /// Replaces the seat-to-cell map.

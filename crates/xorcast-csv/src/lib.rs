@@ -117,6 +117,23 @@ impl<R: Read> CsvReader<R> {
         self.row.header.iter().filter(|name| !name.is_empty())
     }
 
+    /// Returns the columns that are not among `known_columns`. Fails if one is a misspelling of a known column that the
+    /// file lacks, or one of `wrong_names`, each with the right one.
+    pub fn check_columns(&self, known_columns: &[&str], wrong_names: &[(&str, &str)]) -> Result<Vec<&str>, CsvError> {
+        let unknown_columns = Vec::from_iter(self.list_columns().filter(|column| !known_columns.contains(column)));
+        for &column in &unknown_columns {
+            let is_similar = |known: &&str| strsim::osa_distance(column, known) <= (known.len() / 4).clamp(1, 2);
+            let renamed = wrong_names.iter().filter(|(wrong_name, _)| *wrong_name == column).map(|&(_, known)| known);
+            let mut candidates = known_columns.iter().copied().filter(is_similar).chain(renamed);
+            if let Some(known) = candidates.find(|known| !self.row.has_column(known)) {
+                return Err(self
+                    .row
+                    .make_error(format!("the column {column:?} is unknown; rename it to {known}, or remove it")));
+            }
+        }
+        Ok(unknown_columns)
+    }
+
     /// Returns the next row, or `None` at the end of the input.
     pub fn read_row(&mut self) -> Result<Option<&Row>, CsvError> {
         let row = &mut self.row;

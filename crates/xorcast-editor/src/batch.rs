@@ -19,6 +19,9 @@ pub struct Batch {
     pub(crate) findings: BTreeMap<String, CatalogFinding>,
     /// The takedowns as listed after the catalog. `findings` have those that were listed before it.
     later_takedowns: BTreeMap<String, u32>,
+    /// What remains of the catalog's limit after the batch.
+    pub(crate) free_poster_bytes: usize,
+    pub(crate) generated_files: Vec<tempfile::TempPath>,
     /// Consequences that the editor may not expect.
     pub warnings: Vec<String>,
 }
@@ -100,9 +103,8 @@ impl Batch {
         let results: Vec<_> = drafts.par_iter().map(check_draft).collect();
         let mut clips = results.into_iter().collect::<Result<Vec<_>, _>>()?;
         let posters = clips.iter().filter_map(|clip| clip.details.poster.as_ref());
-        if poster_bytes + posters.map(|poster| poster.data.len()).sum::<usize>() > MAX_TOTAL_POSTER_BYTES {
-            return Err(EditorError::PostersTooLarge);
-        }
+        poster_bytes += posters.map(|poster| poster.data.len()).sum::<usize>();
+        let free_poster_bytes = MAX_TOTAL_POSTER_BYTES.checked_sub(poster_bytes).ok_or(EditorError::PostersTooLarge)?;
         let mut warnings: Vec<_> = clips.iter_mut().flat_map(|clip| clip.warnings.drain(..)).collect();
         let republished = clips.iter().filter(|clip| clip.current.is_none() && takedowns.contains_key(&clip.clip_id));
         if let clip_ids @ [_, ..] = &Vec::from_iter(republished.map(|clip| &clip.clip_id))[..] {
@@ -112,7 +114,36 @@ impl Batch {
         warnings
             .extend(list_similar_id_warnings(drafts.iter().map(|draft| &draft.clip_id), catalog.keys().chain(new_ids)));
         let findings = clips.iter().map(|clip| (clip.clip_id.clone(), CatalogFinding::new(clip, takedowns))).collect();
-        Ok(Self { findings, clips, other_weights: Vec::new(), later_takedowns, warnings })
+        Ok(Self {
+            findings,
+            clips,
+            other_weights: Vec::new(),
+            later_takedowns,
+            free_poster_bytes,
+            generated_files: Vec::new(),
+            warnings,
+        })
+    }
+
+    /// Follows a low rendition that the clip at `index` has got since its check.
+    pub(crate) fn update_expected_version(&mut self, index: usize) {
+        let clip = &self.clips[index];
+        if let Some(finding) = self.findings.get_mut(&clip.clip_id).filter(|_| clip.is_unchanged) {
+            finding.expected_version = CatalogFinding::new(clip, &BTreeMap::new()).expected_version;
+        }
+    }
+
+    /// Returns a warning for each low rendition and for the subtitles that a new version will lack.
+    pub(crate) fn list_lost_files(&self) -> impl Iterator<Item = String> {
+        let replaced = self.clips.iter().filter(|clip| clip.original.is_some() && !clip.is_unchanged);
+        replaced.filter_map(|clip| Some((clip, clip.current.as_ref()?))).flat_map(|(clip, current)| {
+            let losses = [
+                (current.low_rendition.is_some() && clip.low_rendition.is_none(), "low rendition"),
+                (!current.subtitle_languages.is_empty() && clip.details.subtitles.is_none(), "subtitles"),
+            ];
+            let names = losses.into_iter().filter(|&(is_lost, _)| is_lost);
+            names.map(|(_, name)| format!("the new version of {:?} has no {name}", clip.clip_id))
+        })
     }
 
     /// Lists the clips whose current version the batch replaces.

@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use xorcast_api::{Clip, ClipDetails, Overrides};
 use xorcast_media::identify_media;
-use xorcast_proto::{Geometry, MediaType, Rendition, validate_clip_id, validate_title, validate_weight};
+use xorcast_proto::{Geometry, MediaType, Rendition, validate_availability, validate_clip_id, validate_weight};
 use xorcast_validation::{ClipChange, check_low_rendition};
 
 use crate::file_filter::is_unread_video_extension;
 use crate::hls::{PlaylistFile, list_variants};
 use crate::media_file::{MediaFile, get_stored_duration};
 use crate::poster::load_poster;
-use crate::{Draft, DraftError};
+use crate::{Draft, DraftError, SubtitleFile};
 
 #[derive(Debug)]
 pub(crate) struct CheckedClip {
@@ -42,7 +42,18 @@ impl CheckedClip {
     ) -> Result<Self, DraftError> {
         validate_clip_id(&draft.clip_id)?;
         draft.forecast_weight.map_or(Ok(()), validate_weight)?;
-        draft.title.as_deref().map_or(Ok(()), validate_title)?;
+        let subtitles = draft.subtitles.as_ref().map(|files| files.iter().map(SubtitleFile::load_subtitles).collect());
+        let details = ClipDetails {
+            title: draft.title.clone(),
+            subtitles: subtitles.transpose()?,
+            metadata: draft.metadata.clone(),
+            available_from: draft.available_from,
+            expires_at: draft.expires_at,
+            ..ClipDetails::default()
+        };
+        details.validate_texts()?;
+        let [available_from, expires_at] = [draft.available_from, draft.expires_at].map(|time| time?.0);
+        validate_availability(available_from, expires_at, xorcast_net::get_timestamp())?;
         let mut loader = Loader { geometry, duration: draft.duration, warnings: Vec::new() };
         let (mut original, mut low_rendition) = (None, None);
         if let Some(path) = &draft.file {
@@ -68,9 +79,8 @@ impl CheckedClip {
         let details = ClipDetails {
             media_type: original.as_ref().map(|file| file.summary.facts.media_type),
             named_type: original.as_ref().map(|file| file.summary.named_type),
-            title: draft.title.clone(),
             poster: poster.transpose()?,
-            ..ClipDetails::default()
+            ..details
         };
         let (clip_id, forecast_weight, warnings) = (draft.clip_id.clone(), draft.forecast_weight, loader.warnings);
         Ok(Self {

@@ -4,6 +4,10 @@ use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use xorcast_api::{ClipMetadata, ClipTime};
+
+use crate::SubtitleFile;
+
 const DURATION_RANGE_S: RangeInclusive<f64> = 0.001..=86_400.0;
 
 /// `None` keeps what the catalog has.
@@ -20,6 +24,10 @@ pub struct Draft {
     pub duration: Option<Duration>,
     /// A file without a proven end may replace a longer one.
     pub allows_shorter: Option<bool>,
+    pub subtitles: Option<Vec<SubtitleFile>>,
+    pub metadata: Option<ClipMetadata>,
+    pub available_from: Option<ClipTime>,
+    pub expires_at: Option<ClipTime>,
 }
 
 impl Draft {
@@ -31,6 +39,16 @@ impl Draft {
         self.forecast_weight = other.forecast_weight.or(self.forecast_weight);
         self.duration = other.duration.or(self.duration);
         self.allows_shorter = other.allows_shorter.or(self.allows_shorter);
+        self.subtitles = other.subtitles.or(self.subtitles.take());
+        self.metadata = other.metadata.or(self.metadata.take());
+        self.available_from = other.available_from.or(self.available_from);
+        self.expires_at = other.expires_at.or(self.expires_at);
+    }
+
+    /// Returns whether the draft changes a stored version, apart from its weight and segments.
+    pub(crate) fn has_details(&self) -> bool {
+        let Self { clip_id, forecast_weight, duration, allows_shorter, .. } = self.clone();
+        *self != Self { clip_id, forecast_weight, duration, allows_shorter, ..Self::default() }
     }
 }
 

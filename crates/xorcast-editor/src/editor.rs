@@ -29,7 +29,9 @@ pub struct Editor {
     /// A larger batch takes several requests. At most [`MAX_BODY_BYTES`].
     pub max_body_bytes: usize,
     pub(crate) publisher: Publisher,
-    geometry: Geometry,
+    /// [`Self::commit_drafts`] gives a video its missing poster and low rendition, if ffmpeg is installed.
+    pub generates_files: bool,
+    pub(crate) geometry: Geometry,
 }
 
 /// The result of [`Editor::segment_clips`].
@@ -47,7 +49,17 @@ impl Editor {
         // If the publisher counts the copies, an origin may stop between an upload and its commit. Otherwise the replicas
         // count them, because `config` can lack an origin that has been added since.
         let api = if config.origins.len() >= MIN_COPY_COUNT { api.allow_single_copy() } else { api };
-        Ok(Self { api, max_body_bytes: MAX_BODY_BYTES, publisher, geometry: config.venue.geometry })
+        Ok(Self {
+            api,
+            max_body_bytes: MAX_BODY_BYTES,
+            publisher,
+            generates_files: true,
+            geometry: config.venue.geometry,
+        })
+    }
+
+    pub fn create_local_copies(&self) -> crate::LocalCopies {
+        crate::LocalCopies::new(self.geometry)
     }
 
     /// Commits a file that only one of several origins has stored.
@@ -69,10 +81,6 @@ impl Editor {
             if clip.is_unchanged {
                 unsegmented_count +=
                     usize::from(file.playback.is_some() && file.summary.duration != get_stored_duration(current));
-                continue;
-            }
-            if current.low_rendition.is_some() && clip.low_rendition.is_none() {
-                batch.warnings.push(format!("the new version of {:?} has no low rendition", clip.clip_id));
             }
         }
         if unsegmented_count > 0 {

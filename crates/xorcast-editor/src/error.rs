@@ -59,6 +59,10 @@ pub enum EditorError {
     DashManifest(PathBuf),
     #[error("the match is live, and phones would lose their pieces; run the command in another phase")]
     MatchIsLive,
+    #[error("cannot read {name}: {cause}")]
+    Source { name: String, cause: std::io::Error },
+    #[error("the CSV file names clips that are not among the files to publish: {0}")]
+    OtherWeights(Box<Self>),
     #[error(transparent)]
     Csv(#[from] CsvError),
     #[error(transparent)]
@@ -78,6 +82,8 @@ pub enum DraftError {
     Media { path: PathBuf, cause: MediaError },
     #[error("cannot use {} as a poster: {cause}; expected a JPEG, PNG, WebP or GIF image", path.display())]
     Poster { path: PathBuf, cause: image::ImageError },
+    #[error("cannot use {} as subtitles: {cause}", path.display())]
+    Subtitles { path: PathBuf, cause: String },
     #[error(transparent)]
     Validation(#[from] ValidationError),
     #[error("{} has changed during the command; repeat the command when the file is complete", .0.display())]

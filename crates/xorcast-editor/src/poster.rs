@@ -13,7 +13,7 @@ use xorcast_validation::{DecodedPoster, MAX_POSTER_SIDE_PIXELS, decode_poster};
 /// The longer side of a scaled poster, in pixels: about the width of a phone's feed.
 const SCALED_SIDE_PIXELS: u32 = 640;
 /// A scaled poster shrinks further until it has at most this size, at which 1,000 fit in the catalog.
-const MAX_SCALED_BYTES: usize = 40_000;
+pub(crate) const MAX_SCALED_BYTES: usize = 40_000;
 const JPEG_QUALITY: u8 = 70;
 
 /// Returns the file unchanged if it is within [`MAX_POSTER_BYTES`] and [`MAX_POSTER_SIDE_PIXELS`], and otherwise scaled.

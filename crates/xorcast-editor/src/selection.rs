@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
-use xorcast_api::{Clip, Forecast, KnownClipIds};
+use xorcast_api::{Clip, ClipMetadata, ClipTime, Forecast, KnownClipIds};
 use xorcast_csv::IdIndex;
 use xorcast_proto::{MediaKind, MediaType};
 
 use crate::catalog_index::CatalogIndex;
 use crate::listing::{Listing, list_path};
 use crate::table::read_drafts;
-use crate::{Draft, EditorError};
+use crate::{Draft, EditorError, SubtitleFile, TimeZone};
 
 /// A command's options. Those for one clip are errors with several.
 #[derive(Clone, Debug, Default)]
@@ -28,6 +28,13 @@ pub struct Selection {
     pub allows_shorter: bool,
     /// A CSV file, whose values override the other options.
     pub table: Option<PathBuf>,
+    /// Of the CSV file's times that have no offset.
+    pub time_zone: Option<TimeZone>,
+    /// For one clip.
+    pub subtitles: Option<Vec<SubtitleFile>>,
+    pub metadata: Option<ClipMetadata>,
+    pub available_from: Option<ClipTime>,
+    pub expires_at: Option<ClipTime>,
 }
 
 /// The drafts that a directory or a CSV file describes, without originals.
@@ -80,7 +87,7 @@ pub fn select_new_clips_with_known_ids(
         forecast_weight: selection.forecast_weight,
         duration: selection.duration,
         allows_shorter: Some(selection.allows_shorter),
-        ..Draft::default()
+        ..selection.build_common_draft()
     };
     if let Some(option) = selection.find_single_clip_option().filter(|_| files.len() != 1) {
         return Err(EditorError::NotOneClip { option, file_count: files.len() });
@@ -128,9 +135,10 @@ pub fn select_stored_clips(
     let selection = &selection.resolve_low_rendition()?;
     let mut sources: Vec<_> =
         selection.read_sources(catalog, known_ids)?.into_iter().map(|(_, drafts)| drafts).collect();
-    if let Some(option) = selection.find_single_clip_option() {
+    let common_option = selection.build_common_draft().has_details().then_some("in an update, a time or --metadata");
+    if let Some(option) = selection.find_single_clip_option().or(common_option) {
         selection.clip_id.as_ref().ok_or(EditorError::MissingClipId(option))?;
-        sources.insert(0, vec![Draft::default()]);
+        sources.insert(0, vec![selection.build_common_draft()]);
         selection.apply_single_clip_options(&mut sources[0][0]);
     }
     let allows_shorter = Some(selection.allows_shorter);
@@ -152,7 +160,7 @@ pub fn select_stored_clips(
             .clip_id
             .as_ref()
             .is_none_or(|clip_id| indexes.find_index(clip_id) == indexes.find_index(&draft.clip_id))
-            && (draft.title.is_some() || draft.poster.is_some() || draft.low_rendition.is_some())
+            && draft.has_details()
     });
     Ok(drafts)
 }
@@ -182,7 +190,7 @@ impl Selection {
             sources.push((directory, files.into_iter().map(create_draft).collect()));
         }
         if let Some(path) = self.table.as_deref() {
-            let mut drafts = read_drafts(path, catalog, known_ids)?;
+            let mut drafts = read_drafts(path, catalog, known_ids, self.time_zone.as_ref())?;
             for draft in &mut drafts {
                 draft.low_rendition = draft.low_rendition.take().map(resolve_clip_path).transpose()?;
             }
@@ -191,10 +199,17 @@ impl Selection {
         Ok(sources)
     }
 
+    /// Returns the details that every selected clip gets.
+    fn build_common_draft(&self) -> Draft {
+        let Self { available_from, expires_at, .. } = *self;
+        Draft { metadata: self.metadata.clone(), available_from, expires_at, ..Draft::default() }
+    }
+
     fn find_single_clip_option(&self) -> Option<&'static str> {
         let options = [
             ("--id", self.clip_id.is_some()),
             ("--title", self.title.is_some()),
+            ("--subtitles", self.subtitles.is_some()),
             ("--poster with a file", get_file(&self.poster).is_some()),
             ("--low-rendition with a file", get_file(&self.low_rendition).is_some()),
         ];
@@ -204,6 +219,7 @@ impl Selection {
     fn apply_single_clip_options(&self, draft: &mut Draft) {
         self.clip_id.iter().for_each(|clip_id| draft.clip_id.clone_from(clip_id));
         draft.title.clone_from(&self.title);
+        draft.subtitles.clone_from(&self.subtitles);
         (draft.poster, draft.low_rendition) = (get_file(&self.poster), get_file(&self.low_rendition));
     }
 }

@@ -9,15 +9,41 @@ use xorcast_proto::{validate_title, validate_weight};
 
 use crate::catalog_index::CatalogIndex;
 use crate::draft::parse_duration;
-use crate::{Draft, EditorError, parse_clock_duration};
+use crate::{Draft, EditorError, SubtitleFile, TimeZone, parse_clip_time, parse_clock_duration};
 
-pub(crate) const VALUE_COLUMNS: [&str; 6] =
-    ["forecast_weight", "title", "poster", "low_rendition", "duration_s", "allow_shorter"];
+pub(crate) const VALUE_COLUMNS: &[&str] = &[
+    "forecast_weight",
+    "title",
+    "poster",
+    "low_rendition",
+    "duration_s",
+    "allow_shorter",
+    "subtitles",
+    "metadata",
+    "available_from",
+    "expires_at",
+];
+/// Other systems' names for the times. A clip whose time was ignored would be shown without the rights.
+const WRONG_COLUMN_NAMES: &[(&str, &str)] = &[
+    ("publish_at", "available_from"),
+    ("available_at", "available_from"),
+    ("embargo", "available_from"),
+    ("embargo_until", "available_from"),
+    ("available_until", "expires_at"),
+    ("expires", "expires_at"),
+    ("expiry", "expires_at"),
+    ("expiration", "expires_at"),
+];
 
 /// Reads `clip_id` and any of [`VALUE_COLUMNS`]. Paths are relative to the file's directory.
-pub(crate) fn read_drafts(path: &Path, catalog: &[Clip], known_ids: &[String]) -> Result<Vec<Draft>, EditorError> {
+pub(crate) fn read_drafts(
+    path: &Path,
+    catalog: &[Clip],
+    known_ids: &[String],
+    time_zone: Option<&TimeZone>,
+) -> Result<Vec<Draft>, EditorError> {
     let mut has_value_column = false;
-    let drafts = read_table(path, &["clip_id"], catalog, known_ids, |row| {
+    let drafts = read_table(path, &["clip_id"], VALUE_COLUMNS, catalog, known_ids, |row| {
         has_value_column = VALUE_COLUMNS.iter().any(|column| row.has_column(column));
         let parse_path = |column| Ok(row.parse_field::<Option<String>>(column)?.map(|name| resolve_path(path, &name)));
         // A spreadsheet wraps a long title with line breaks.
@@ -28,6 +54,17 @@ pub(crate) fn read_drafts(path: &Path, catalog: &[Clip], known_ids: &[String]) -
             text if text.contains(':') => Some(parse_clock_duration(text)),
             _ => row.parse_field::<Option<f64>>("duration_s")?.map(parse_duration),
         };
+        let parse_time = |column| parse_optional_field(row, column, |text| parse_clip_time(text, time_zone));
+        let parse_subtitles = |text: &str| {
+            let files = text
+                .split(';')
+                .filter_map(|text| SubtitleFile::parse_argument(Some(text.trim()).filter(|text| !text.is_empty())?));
+            Ok::<_, String>(
+                files
+                    .map(|file| SubtitleFile { path: resolve_path(path, &file.path.to_string_lossy()), ..file })
+                    .collect(),
+            )
+        };
         let has_weight = !row.get_text("forecast_weight").is_empty();
         Ok(Draft {
             low_rendition: parse_path("low_rendition")?,
@@ -36,6 +73,10 @@ pub(crate) fn read_drafts(path: &Path, catalog: &[Clip], known_ids: &[String]) -
             forecast_weight: has_weight.then(|| parse_weight(row)).transpose()?,
             duration: duration.transpose().map_err(|error| row.make_error(error))?,
             allows_shorter: row.parse_field("allow_shorter")?,
+            subtitles: parse_optional_field(row, "subtitles", parse_subtitles)?,
+            metadata: parse_optional_field(row, "metadata", str::parse)?,
+            available_from: parse_time("available_from")?,
+            expires_at: parse_time("expires_at")?,
             ..Draft::default()
         })
     })?;
@@ -50,7 +91,7 @@ pub fn read_forecast(path: &Path, catalog: &[Clip], known_ids: &[String]) -> Res
         clip_id,
         forecast_weight: forecast_weight.unwrap_or_default(),
     };
-    let drafts = read_table(path, &["clip_id", "forecast_weight"], catalog, known_ids, parse_row)?;
+    let drafts = read_table(path, &["clip_id", "forecast_weight"], &[], catalog, known_ids, parse_row)?;
     Ok(drafts.into_iter().map(build_forecast).collect())
 }
 
@@ -58,6 +99,7 @@ pub fn read_forecast(path: &Path, catalog: &[Clip], known_ids: &[String]) -> Res
 fn read_table(
     path: &Path,
     required_columns: &[&str],
+    optional_columns: &[&str],
     catalog: &[Clip],
     known_ids: &[String],
     mut parse_row: impl FnMut(&Row) -> Result<Draft, CsvError>,
@@ -66,6 +108,12 @@ fn read_table(
     let clip_ids = catalog.iter().map(|clip| &clip.clip_id).chain(known_ids).map(String::as_str);
     let indexes = CatalogIndex::new(catalog, known_ids);
     let reader = CsvReader::open(path, required_columns)?.reject_totals("clip_id", "forecast_weight");
+    let known_columns = [required_columns, optional_columns].concat();
+    let wrong_names = if optional_columns.contains(&"expires_at") { WRONG_COLUMN_NAMES } else { &[] };
+    if let unknown_columns @ [_, ..] = &reader.check_columns(&known_columns, wrong_names)?[..] {
+        let (name, known_names) = (path.display(), known_columns.join(", "));
+        tracing::warn!("{name}: the columns {unknown_columns:?} have no effect; this command reads {known_names}");
+    }
     reader.with_known_labels(clip_ids).map_rows(|row| {
         let clip_id = match indexes.find_id(unescape_text(row.get_untrimmed_text("clip_id"))) {
             Some(clip_id) => clip_id,
@@ -81,6 +129,15 @@ fn read_table(
         }
     })?;
     if drafts.is_empty() { Err(EditorError::EmptyTable(path.to_owned())) } else { Ok(drafts.into_values().collect()) }
+}
+
+fn parse_optional_field<T, E: std::fmt::Display>(
+    row: &Row,
+    column: &str,
+    parse_text: impl FnOnce(&str) -> Result<T, E>,
+) -> Result<Option<T>, CsvError> {
+    let text = Some(row.get_text(column)).filter(|text| !text.is_empty());
+    text.map(parse_text).transpose().map_err(|error| row.make_error(format!("{column}: {error}")))
 }
 
 fn parse_weight(row: &Row) -> Result<f64, CsvError> {
@@ -128,12 +185,33 @@ mod tests {
     }
 
     #[test]
+    fn misspelled_column_is_an_error_and_an_unrelated_one_is_not() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let read_column = |name: &str| {
+            std::fs::write(&file, format!("clip_id,title,{name}\na,b,2030-05-31T16:00Z")).unwrap();
+            read_drafts(file.path(), &[], &[], None)
+                .map(|drafts| drafts[0].expires_at)
+                .map_err(|error| error.to_string())
+        };
+        assert_eq!(read_column("Expires At").unwrap(), "2030-05-31T16:00Z".parse().ok());
+        for (name, expected) in [
+            ("expire_at", "expires_at"),
+            ("ExpiresAt", "expires_at"),
+            ("availabel_form", "available_from"),
+            ("publish_at", "available_from"),
+        ] {
+            assert!(read_column(name).unwrap_err().contains(&format!("rename it to {expected}")), "{name}");
+        }
+        assert_eq!([read_column("recorded_at"), read_column("title2")], [Ok(None), Ok(None)]);
+    }
+
+    #[test]
     fn clock_times_and_windows_paths_are_read() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("clips.csv");
         let read_duration = |text: &str| {
             std::fs::write(&path, format!("clip_id;duration_s;poster\na;{text};posters\\a.jpg")).unwrap();
-            let draft = read_drafts(&path, &[], &[]).ok()?.remove(0);
+            let draft = read_drafts(&path, &[], &[], None).ok()?.remove(0);
             assert_eq!(draft.poster, Some(directory.path().join("posters/a.jpg")));
             draft.duration
         };

@@ -35,6 +35,23 @@ pub struct CatalogClip {
     /// Greater for a clip that was published or replaced later.
     #[uniffi(default = 0)]
     pub publication_index: u32,
+    /// The share of the original that the phone holds, from 0 to 1.
+    #[uniffi(default = 0.0)]
+    pub cached_share: f64,
+    #[uniffi(default = [])]
+    pub subtitles: Vec<CatalogSubtitles>,
+    /// The editor's JSON object.
+    #[uniffi(default = None)]
+    pub metadata_json: Option<String>,
+    #[uniffi(default = None)]
+    pub expires_at_unix_s: Option<u64>,
+}
+
+#[derive(uniffi::Record)]
+pub struct CatalogSubtitles {
+    pub language: String,
+    /// The gateway's URL of the WebVTT file.
+    pub url: String,
 }
 
 #[derive(uniffi::Record)]
@@ -43,6 +60,8 @@ pub struct CatalogRendition {
     pub size_bytes: u64,
     pub media_type: String,
     pub starts_from_cache: bool,
+    #[uniffi(default = 0.0)]
+    pub cached_share: f64,
 }
 
 #[derive(uniffi::Record)]
@@ -120,6 +139,7 @@ impl From<xorcast_phone::CatalogClip> for CatalogClip {
             size_bytes: file.size_bytes,
             media_type: file.media_type.to_string(),
             starts_from_cache: file.starts_from_cache,
+            cached_share: file.cached_share,
         };
         Self {
             clip_id: clip.clip_id,
@@ -133,6 +153,14 @@ impl From<xorcast_phone::CatalogClip> for CatalogClip {
             url: clip.url,
             poster_url: clip.poster_url,
             publication_index: clip.publication_index,
+            cached_share: clip.cached_share,
+            subtitles: clip
+                .subtitles
+                .into_iter()
+                .map(|file| CatalogSubtitles { language: file.language, url: file.url })
+                .collect(),
+            metadata_json: clip.metadata.map(|metadata| metadata.to_string()),
+            expires_at_unix_s: clip.expires_at_unix_s,
         }
     }
 }

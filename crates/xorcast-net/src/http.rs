@@ -209,6 +209,13 @@ pub fn create_https_client_builder(
         .default_headers(headers))
 }
 
+/// Returns a client for hosts outside the cluster, with the system's authorities and proxy.
+pub fn build_public_client() -> reqwest::Result<reqwest::Client> {
+    install_default_provider();
+    let builder = reqwest::Client::builder().user_agent(concat!("xorcast/", env!("CARGO_PKG_VERSION")));
+    builder.connect_timeout(HANDSHAKE_TIMEOUT).read_timeout(crate::HTTP_BODY_TIMEOUT).build()
+}
+
 /// Returns a plain HTTP client, for a phone's loopback gateway.
 pub fn build_loopback_client() -> reqwest::Client {
     install_default_provider();

@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use axum::Json;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use xorcast_api::ErrorBody;
+use xorcast_api::{ErrorBody, ErrorCode};
 use xorcast_coding::{ManifestError, parse_hash};
 use xorcast_net::TokenError;
 use xorcast_proto::{FetchRejection, Hash};
@@ -22,11 +22,16 @@ pub fn parse_path_hash(segment: &str) -> Result<Hash, HttpError> {
 pub struct HttpError {
     status: StatusCode,
     message: String,
+    code: Option<ErrorCode>,
 }
 
 impl HttpError {
     pub fn new(status: StatusCode, message: impl ToString) -> Self {
-        Self { status, message: message.to_string() }
+        Self { status, message: message.to_string(), code: None }
+    }
+
+    pub fn with_code(self, code: Option<ErrorCode>) -> Self {
+        Self { code, ..self }
     }
 
     pub fn for_unknown_phase() -> Self {
@@ -36,7 +41,7 @@ impl HttpError {
 
 impl IntoResponse for HttpError {
     fn into_response(self) -> Response {
-        (self.status, [(header::CACHE_CONTROL, "no-store")], Json(ErrorBody { error: self.message, code: None }))
+        (self.status, [(header::CACHE_CONTROL, "no-store")], Json(ErrorBody { error: self.message, code: self.code }))
             .into_response()
     }
 }

@@ -28,6 +28,7 @@ mod metrics;
 mod paced_socket;
 mod pacer;
 mod phone_contact;
+mod publication;
 mod region;
 mod retained_clips;
 mod server;

@@ -38,7 +38,9 @@ mod wait_limit;
 
 pub use buffer::create_buffer;
 pub use cache::damage_cache;
-pub use catalog::{Catalog, CatalogClip, CatalogEvent, CatalogEvents, CatalogRendition, Poster, PosterError};
+pub use catalog::{
+    Catalog, CatalogClip, CatalogEvent, CatalogEvents, CatalogRendition, CatalogSubtitles, Poster, PosterError,
+};
 pub use error::{CredentialError, FillError, InvalidOrigin, RequestError, StartError};
 pub use options::{PhoneOptions, PlacementRecord, RadioBackEnd};
 pub use phone::Phone;

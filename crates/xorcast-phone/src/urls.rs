@@ -83,6 +83,16 @@ pub(crate) fn format_poster_url(gateway_url: &str, clip_id: &str, poster_hash: &
     format!("{gateway_url}/posters/{encoded_id}?hash={}", &format_hash(poster_hash)[..16])
 }
 
+pub(crate) fn format_subtitles_url(
+    gateway_url: &str,
+    clip_id: &str,
+    subtitles: &xorcast_proto::ListedSubtitles,
+) -> String {
+    let [encoded_id, language] =
+        [clip_id, &subtitles.language].map(|text| utf8_percent_encode(text, RESERVED_CHARACTERS));
+    format!("{gateway_url}/subtitles/{language}/{encoded_id}?hash={}", &format_hash(&subtitles.file.hash)[..16])
+}
+
 /// Percent-encodes each component of `path`.
 pub(crate) fn encode_path(path: &str) -> String {
     const RESERVED_IN_PATHS: &AsciiSet = &RESERVED_CHARACTERS.remove(b'/');

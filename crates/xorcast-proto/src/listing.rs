@@ -9,7 +9,7 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::{ContentId, Hash, MediaType, PerSegment};
+use crate::{ContentId, Hash, MediaType, PerSegment, Timestamp};
 
 pub const LISTING_BUCKET_COUNT: usize = 64;
 
@@ -39,6 +39,55 @@ pub struct ListedClip {
     /// The content ID that the original had when this version was published.
     #[n(8)]
     pub publication_index: u32,
+    /// A phone that reaches no replica compares it with its own clock.
+    #[serde(skip)]
+    #[n(9)]
+    pub expires_at: Option<Timestamp>,
+    /// A JSON object.
+    #[serde(skip)]
+    #[n(10)]
+    pub metadata: Option<String>,
+    #[serde(skip)]
+    #[n(11)]
+    pub subtitles: Option<Vec<ListedSubtitles>>,
+}
+
+/// No clip ID has a control character.
+const PLACEHOLDER_PREFIX: char = '\0';
+
+impl ListedClip {
+    /// Returns the entry of an embargoed clip, which tells a phone only which pieces to delete at its expiry.
+    pub fn into_placeholder(self) -> Self {
+        let conceal_file = |file| ListedFile { clip_hash: Hash::default(), ..file };
+        Self {
+            clip_id: format!("{PLACEHOLDER_PREFIX}{}", self.original.content.0),
+            title: None,
+            duration: None,
+            poster: None,
+            original: conceal_file(self.original),
+            low_rendition: self.low_rendition.map(conceal_file),
+            metadata: None,
+            subtitles: None,
+            ..self
+        }
+    }
+
+    pub fn is_placeholder(&self) -> bool {
+        self.clip_id.starts_with(PLACEHOLDER_PREFIX)
+    }
+
+    /// Lists the files that [`CatalogRequest::Poster`] fetches: the poster and the subtitles.
+    pub fn list_attachments(self) -> impl Iterator<Item = ListedPoster> {
+        self.poster.into_iter().chain(self.subtitles.into_iter().flatten().map(|subtitles| subtitles.file))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct ListedSubtitles {
+    #[n(0)]
+    pub language: String,
+    #[n(1)]
+    pub file: ListedPoster,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

@@ -57,7 +57,7 @@ impl FileSummary {
     }
 
     /// Returns whether the file is a video of a format whose layout is read.
-    pub(crate) fn is_read_video(&self) -> bool {
+    pub fn is_read_video(&self) -> bool {
         get_kind(self.facts.media_type) == MediaKind::Video && self.facts.content != ContentClass::AudioOnly
     }
 

@@ -34,15 +34,20 @@ pub(super) struct LeaderDuties {
 
 impl LeaderDuties {
     /// Call it before [`Self::handle_tick`], and only while this replica's clock agrees with the others.
-    pub(super) fn create_time_correction(
+    pub(super) fn list_timed_commands(
         &self,
         now: Timestamp,
         parameters: &VenueParameters,
         state: &VenueState,
-    ) -> Option<Command> {
+    ) -> impl Iterator<Item = Command> + use<> {
         let deadline = now + parameters.get_deadline();
-        (now >= self.next_check_at && state.has_future_times(now, deadline))
-            .then_some(Command::CorrectTimes { now, deadline })
+        let is_due = now >= self.next_check_at;
+        [
+            (is_due && state.has_future_times(now, deadline)).then_some(Command::CorrectTimes { now, deadline }),
+            (is_due && state.has_due_clip_times(now)).then_some(Command::ApplyClipTimes { now }),
+        ]
+        .into_iter()
+        .flatten()
     }
 
     pub(super) fn handle_tick(

@@ -168,10 +168,10 @@ impl Replica {
             if let Some(command) = self.origin_monitor.create_update(now, state, is_relayed) {
                 self.proposals.propose_command(command, outputs);
             }
-            if self.detector.is_available
-                && let Some(command) = self.leader_duties.create_time_correction(now, &self.config.parameters, state)
-            {
-                self.proposals.propose_command(command, outputs);
+            if self.detector.is_available {
+                for command in self.leader_duties.list_timed_commands(now, &self.config.parameters, state) {
+                    self.proposals.propose_command(command, outputs);
+                }
             }
             self.leader_duties.handle_tick(now, &self.config.parameters, state, &mut self.proposals, outputs);
         }

@@ -116,9 +116,9 @@ impl VenueState {
         let match_number = self.get_match_number();
         let result = match conditions.batch_part {
             None | Some(BatchPart { part_index: 0, is_last: true, .. }) => {
-                self.apply_unless_superseded(base_revision, command)
+                self.apply_unless_superseded(base_revision, command, conditions.proposed_at)
             }
-            Some(part) if part.is_last => self.apply_batch(base_revision, part, command),
+            Some(part) if part.is_last => self.apply_batch(base_revision, part, command, conditions.proposed_at),
             Some(part) => {
                 self.staged_parts.stage_part(part, self.config.revision, command)?;
                 return Ok(Response::Clips(Vec::new()));
@@ -138,11 +138,17 @@ impl VenueState {
         self.write_revisions.check_conflicts(command, base_revision)
     }
 
-    fn apply_unless_superseded(&mut self, base_revision: u64, command: &Command) -> Result<Response, CommandError> {
+    fn apply_unless_superseded(
+        &mut self,
+        base_revision: u64,
+        command: &Command,
+        now: Timestamp,
+    ) -> Result<Response, CommandError> {
         self.write_revisions.check_conflicts(command, base_revision)?;
-        let result = self.try_apply(command);
+        let result = self.catalog.check_availability(command, now).and_then(|()| self.try_apply(command));
         self.write_revisions.record_write(command, result.is_err());
         let Ok(Response::Published(versions)) = result else { return result };
+        self.catalog.end_past_embargoes(command, now);
         let describe_version =
             |version: &ClipVersion| self.describe_version(&self.catalog.versions[&version.content].clip_id, version);
         Ok(Response::Clips(versions.iter().map(describe_version).collect()))
@@ -153,9 +159,10 @@ impl VenueState {
         base_revision: u64,
         last_part: BatchPart,
         last_command: &Command,
+        now: Timestamp,
     ) -> Result<Response, CommandError> {
         let command = self.merge_batch(last_part, last_command)?;
-        let result = self.apply_with_weights(base_revision, &command, self.staged_parts.list_weights(last_part));
+        let result = self.apply_with_weights(base_revision, &command, self.staged_parts.list_weights(last_part), now);
         // The client repeats only the last part after a conflict.
         if !matches!(result, Err(CommandError::WriteConflict(_))) {
             self.staged_parts.remove_batch(last_part.batch_id);
@@ -169,17 +176,19 @@ impl VenueState {
         mut base_revision: u64,
         command: &Command,
         weights: Vec<Forecast>,
+        now: Timestamp,
     ) -> Result<Response, CommandError> {
         if let Command::Publish(publications) = command
             && !weights.is_empty()
             && self.write_revisions.check_conflicts(command, base_revision).is_ok()
+            && self.catalog.check_availability(command, now).is_ok()
             && self.catalog.clone().publish_clips(publications).is_ok()
         {
-            self.apply_unless_superseded(base_revision, &Command::SetForecast(weights))?;
+            self.apply_unless_superseded(base_revision, &Command::SetForecast(weights), now)?;
             // `weights` can name a clip of `command`, which is no conflict.
             base_revision = self.write_revisions.latest;
         }
-        self.apply_unless_superseded(base_revision, command)
+        self.apply_unless_superseded(base_revision, command, now)
     }
 
     fn check_conditions(&self, conditions: &WriteConditions) -> Result<(), CommandError> {

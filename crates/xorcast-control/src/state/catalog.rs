@@ -9,13 +9,14 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use xorcast_api::{ClipDetails, ClipUpdate, ExpectedVersion, LowRendition, Poster};
+use xorcast_api::{ClipDetails, ClipMetadata, ClipUpdate, ExpectedVersion, LowRendition, Poster, Subtitles};
 use xorcast_proto::{
-    ClipError, ContentId, Hash, MAX_CLIP_COUNT, MAX_CLIP_ID_BYTES, MAX_POSTER_BYTES, MAX_TOTAL_POSTER_BYTES, Manifest,
-    MediaKind, MediaType, Rendition, Signed, validate_clip_id, validate_low_duration, validate_low_rendition,
-    validate_playback_times, validate_title, validate_weight,
+    ClipError, ContentId, Hash, MAX_CLIP_COUNT, MAX_CLIP_ID_BYTES, MAX_POSTER_BYTES, MAX_TOTAL_POSTER_BYTES,
+    MAX_TOTAL_SUBTITLE_BYTES, Manifest, MediaKind, MediaType, Rendition, Signed, validate_clip_id,
+    validate_low_duration, validate_low_rendition, validate_playback_times, validate_weight,
 };
 
+use super::availability::Availability;
 use crate::{ClipVersion, Command, CommandError, Forecast, Publication};
 
 /// An entry's index in every phone's array of records. Purged entries free theirs, so the arrays stay short.
@@ -48,6 +49,14 @@ pub(super) struct ClipEntry {
     pub(super) title: Option<String>,
     /// With the hash of its data.
     pub(super) poster: Option<(Hash, Poster)>,
+    /// Of the current version, each with the hash of its text.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(super) subtitles: Vec<(Hash, Arc<Subtitles>)>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) metadata: Option<ClipMetadata>,
+    /// It survives a take-down, so that a later publication cannot evade it by accident.
+    #[serde(default, skip_serializing_if = "Availability::is_unlimited")]
+    pub(super) availability: Availability,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -107,6 +116,7 @@ impl Catalog {
             return Err(CommandError::CatalogFull(clip_count + new_count));
         }
         self.validate_poster_total(publications.iter().map(|clip| (&clip.clip_id, &clip.details)))?;
+        self.validate_subtitle_total(publications.iter().map(|clip| (&clip.clip_id, &clip.details)))?;
         let default_weight = if self.weight_sum > 0.0 { self.weight_sum / clip_count as f64 } else { 1.0 };
         let versions = publications.iter().map(|clip| self.publish_clip(clip, default_weight)).collect();
         self.update_weight_sum();
@@ -117,6 +127,7 @@ impl Catalog {
         self.require_clips(updates.iter().map(|update| &update.clip_id))?;
         validate_clips(updates, |update| &update.clip_id, |update| self.validate_update(update))?;
         self.validate_poster_total(updates.iter().map(|update| (&update.clip_id, &update.details)))?;
+        self.validate_subtitle_total(updates.iter().map(|update| (&update.clip_id, &update.details)))?;
         let apply_update = |ClipUpdate { clip_id, manifest, details, .. }: &ClipUpdate| {
             if let Some(manifest) = manifest {
                 let media_type = self.get_current(clip_id).map(|entry| entry.version.media_type).unwrap_or_default();
@@ -132,7 +143,7 @@ impl Catalog {
         for clip_id in clip_ids {
             self.retire_version(clip_id);
             let clip = self.get_clip_mut(clip_id);
-            (clip.title, clip.poster, clip.taken_down_version) = (None, None, clip.version_count);
+            (clip.title, clip.poster, clip.metadata, clip.taken_down_version) = (None, None, None, clip.version_count);
         }
         self.update_weight_sum();
         self.revision += clip_ids.len() as u64;
@@ -197,6 +208,15 @@ impl Catalog {
         if let Some(poster) = &details.poster {
             clip.poster = Some((xorcast_coding::hash_bytes(&poster.data), poster.clone()));
         }
+        if let Some(subtitles) = &details.subtitles {
+            let add_hash =
+                |file: &Subtitles| (xorcast_coding::hash_bytes(file.text.as_bytes()), Arc::new(file.clone()));
+            clip.subtitles = subtitles.iter().map(add_hash).collect();
+        }
+        if let Some(metadata) = &details.metadata {
+            clip.metadata = (!metadata.is_empty()).then(|| metadata.clone());
+        }
+        clip.availability = clip.availability.merge_details(details);
         let current = clip.current.and_then(|content| self.versions.get_mut(&content));
         let version = &mut current.expect("the clip has a current version").version;
         version.media_type = details.media_type.unwrap_or(version.media_type);
@@ -233,7 +253,7 @@ impl Catalog {
 
     fn retire_version(&mut self, clip_id: &str) {
         let clip = self.get_clip_mut(clip_id);
-        clip.named_type = None;
+        (clip.named_type, clip.subtitles) = (None, Vec::new());
         for content in [clip.current.take(), clip.low_rendition.take()].into_iter().flatten() {
             self.versions.entry(content).and_modify(|entry| entry.is_retired = true);
         }
@@ -301,6 +321,25 @@ impl Catalog {
         manifests.is_some_and(|(current, next)| current.version.manifest.payload != next.payload)
     }
 
+    fn validate_subtitle_total<'a>(
+        &'a self,
+        changes: impl Iterator<Item = (&'a String, &'a ClipDetails)>,
+    ) -> Result<(), CommandError> {
+        let changed: BTreeMap<_, _> =
+            changes.filter_map(|(clip_id, details)| Some((clip_id, details.subtitles.as_ref()?))).collect();
+        let Some(clip_id) = changed.keys().next() else { return Ok(()) };
+        let kept = self
+            .clips
+            .iter()
+            .filter(|(clip_id, _)| !changed.contains_key(clip_id))
+            .flat_map(|(_, clip)| &clip.subtitles);
+        let files = kept.map(|(_, file)| &**file).chain(changed.values().copied().flatten());
+        match files.map(|file| file.text.len()).sum() {
+            0..=MAX_TOTAL_SUBTITLE_BYTES => Ok(()),
+            total_bytes => Err(create_clip_error(clip_id, ClipError::SubtitlesTooLarge(total_bytes))),
+        }
+    }
+
     fn validate_poster_total<'a>(
         &'a self,
         changes: impl Iterator<Item = (&'a String, &'a ClipDetails)>,
@@ -345,7 +384,7 @@ pub(super) fn validate_catalog_command(command: &Command) -> Result<(), CommandE
 }
 
 /// The error has only the start of an ID that is too long.
-fn create_clip_error(clip_id: &str, cause: ClipError) -> CommandError {
+pub(super) fn create_clip_error(clip_id: &str, cause: ClipError) -> CommandError {
     CommandError::InvalidClip { clip_id: clip_id.chars().take(MAX_CLIP_ID_BYTES).collect(), cause }
 }
 
@@ -356,7 +395,7 @@ fn validate_publication(publication: &Publication) -> Result<(), ClipError> {
 }
 
 fn validate_details(details: &ClipDetails, original: Option<&Manifest>) -> Result<(), ClipError> {
-    details.title.as_deref().map_or(Ok(()), validate_title)?;
+    details.validate_texts()?;
     if let Some(Poster { media_type, data }) = &details.poster
         && (media_type.get_kind() != MediaKind::Image || !(1..=MAX_POSTER_BYTES).contains(&data.len()))
     {

@@ -4,7 +4,8 @@ use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 use xorcast_coding::{Listing, hash_bytes};
 use xorcast_proto::{
-    CatalogMessage, CatalogRequest, Hash, ListedClip, ListedFile, ListedPoster, ListingRevision, ListingSummary,
+    CatalogMessage, CatalogRequest, Hash, ListedClip, ListedFile, ListedPoster, ListedSubtitles, ListingRevision,
+    ListingSummary, MediaType,
 };
 
 use super::VenueState;
@@ -19,6 +20,7 @@ const MAX_RESPONSE_BYTES: usize = 64 << 10;
 pub struct CatalogSnapshot {
     pub summary: ListingSummary,
     listing: Listing,
+    /// Also has the subtitles.
     posters: FxHashMap<Hash, Bytes>,
     /// Of the stored and the taken-down clips.
     clip_id_hashes: FxHashSet<Hash>,
@@ -54,8 +56,15 @@ impl VenueState {
     }
 
     pub fn build_catalog_snapshot(&self) -> CatalogSnapshot {
-        let listing: Listing = self.catalog.list_current().map(|entry| self.build_listed_clip(entry)).collect();
-        let posters = self.catalog.clips.values().filter_map(|clip| clip.poster.as_ref());
+        let build_entry = |entry: &VersionEntry| match self.build_listed_clip(entry) {
+            clip if self.catalog.is_embargoed(&entry.clip_id) => clip.expires_at.map(|_| clip.into_placeholder()),
+            clip => Some(clip),
+        };
+        let listing: Listing = self.catalog.list_current().filter_map(build_entry).collect();
+        let public_clips = self.catalog.clips.values().filter(|clip| !clip.availability.is_embargoed);
+        let posters = public_clips.clone().filter_map(|clip| clip.poster.as_ref());
+        let subtitles =
+            public_clips.flat_map(|clip| &clip.subtitles).map(|(hash, file)| (*hash, file.text.clone().into()));
         let summary = ListingSummary {
             revision: self.get_listing_revision(),
             digest: listing.compute_digest(),
@@ -64,13 +73,17 @@ impl VenueState {
         CatalogSnapshot {
             summary,
             listing,
-            posters: posters.map(|(hash, poster)| (*hash, poster.data.clone())).collect(),
+            posters: posters.map(|(hash, poster)| (*hash, poster.data.clone())).chain(subtitles).collect(),
             clip_id_hashes: self.catalog.clips.keys().map(|clip_id| hash_bytes(clip_id.as_bytes())).collect(),
         }
     }
 
     fn build_listed_clip(&self, VersionEntry { clip_id, version, .. }: &VersionEntry) -> ListedClip {
         let clip = &self.catalog.clips[clip_id];
+        let subtitles = clip.subtitles.iter().map(|&(hash, ref file)| ListedSubtitles {
+            language: file.language.clone(),
+            file: ListedPoster { hash, size_bytes: file.text.len() as u32, media_type: MediaType::Opaque },
+        });
         ListedClip {
             clip_id: clip_id.clone(),
             version: version.version,
@@ -85,6 +98,9 @@ impl VenueState {
             low_rendition: self.get_low_rendition(version.content).map(build_listed_file),
             taken_down_version: clip.taken_down_version,
             publication_index: clip.publication_index,
+            expires_at: clip.availability.expires_at,
+            metadata: clip.metadata.as_ref().map(|metadata| metadata.as_str().to_owned()),
+            subtitles: (!clip.subtitles.is_empty()).then(|| subtitles.collect()),
         }
     }
 }

@@ -6,6 +6,7 @@
 mod allocation;
 mod api_writes;
 mod attendance;
+mod availability;
 mod catalog;
 mod clock_steps;
 mod configuration;
@@ -186,6 +187,7 @@ impl VenueState {
                 return Ok(Response::Published(self.catalog.update_clips(updates)?));
             }
             Command::TakeDown { ref clip_ids } => self.catalog.take_down_clips(clip_ids)?,
+            Command::ApplyClipTimes { now } => self.apply_clip_times(now)?,
             Command::SetForecast(ref forecasts) => self.catalog.set_forecast(forecasts)?,
             Command::ImportSeats(ref seats) => self.seats = build_seat_map(seats)?,
             Command::RevokeToken { token_id, ref kept_token_ids, keeps_phone_tokens } => {

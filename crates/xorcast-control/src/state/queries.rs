@@ -38,7 +38,13 @@ impl VenueState {
         &self.seats
     }
 
+    /// Returns the version that a phone can request. An embargoed clip has none.
     pub fn get_current_version(&self, clip_id: &str) -> Option<&ClipVersion> {
+        self.get_published_version(clip_id).filter(|_| !self.catalog.is_embargoed(clip_id))
+    }
+
+    /// Like [`Self::get_current_version`], but also during an embargo.
+    pub fn get_published_version(&self, clip_id: &str) -> Option<&ClipVersion> {
         self.catalog.get_current(clip_id).map(|entry| &entry.version)
     }
 
@@ -78,6 +84,7 @@ impl VenueState {
         let (content, manifest) = (version.content, &version.manifest.payload);
         let entry = self.catalog.versions.get(&content);
         let details = self.catalog.clips.get(clip_id).filter(|clip| clip.current == Some(content));
+        let availability = details.map(|clip| clip.availability).unwrap_or_default();
         let mean_piece_count = self.allocation.get_clip(content).map_or(0.0, ClipAllocation::get_mean_piece_count);
         Clip {
             clip_id: clip_id.to_owned(),
@@ -95,6 +102,15 @@ impl VenueState {
             title: details.and_then(|clip| clip.title.clone()),
             poster_bytes: details.and_then(|clip| Some(clip.poster.as_ref()?.1.data.len())),
             low_rendition: self.get_low_rendition(content).map(|low| Box::new(self.describe_version(clip_id, low))),
+            subtitle_languages: details
+                .iter()
+                .flat_map(|clip| &clip.subtitles)
+                .map(|(_, file)| file.language.clone())
+                .collect(),
+            metadata: details.and_then(|clip| clip.metadata.clone()),
+            available_from: availability.available_from.map(|time| xorcast_api::ClipTime(Some(time))),
+            expires_at: availability.expires_at.map(|time| xorcast_api::ClipTime(Some(time))),
+            is_embargoed: availability.is_embargoed,
         }
     }
 

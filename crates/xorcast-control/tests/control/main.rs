@@ -3,6 +3,7 @@
 mod allocation;
 mod api_writes;
 mod attendance;
+mod availability;
 mod batch_forecasts;
 mod catalog;
 mod clock_steps;

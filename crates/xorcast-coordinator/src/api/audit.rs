@@ -105,6 +105,13 @@ fn describe_details(details: &ClipDetails) -> String {
         details.media_type.map(|media_type| format!(" type {media_type:?}")),
         details.title.as_ref().map(|title| format!(" title {title:?}")),
         details.poster.as_ref().map(|poster| format!(" poster of {} bytes", poster.data.len())),
+        details
+            .subtitles
+            .as_ref()
+            .map(|files| format!(" subtitles {:?}", Vec::from_iter(files.iter().map(|file| &file.language)))),
+        details.metadata.as_ref().map(|metadata| format!(" metadata {:?}", metadata.as_str())),
+        details.available_from.map(|time| format!(" available from {time}")),
+        details.expires_at.map(|time| format!(" expires at {time}")),
         low_hash.map(|hash| format!(" low rendition {}", xorcast_coding::format_hash(hash))),
     ];
     parts.into_iter().flatten().collect()

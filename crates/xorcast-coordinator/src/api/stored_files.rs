@@ -121,7 +121,7 @@ fn list_new_files<'a>(context: &Context, command: &'a Command) -> BTreeMap<Strin
     for (clip_id, original, details) in list_changed_clips(command) {
         let stored_manifests = {
             let state = context.venue.read_state();
-            let current = state.get_current_version(clip_id);
+            let current = state.get_published_version(clip_id);
             let low = current.and_then(|current| state.get_low_rendition(current.content));
             [current, low].map(|version| version.map(|version| version.manifest.clone()))
         };

@@ -105,7 +105,7 @@ fn select_new_files<'a>(
 ) -> Option<NewFiles<'a>> {
     let current = {
         let state = context.venue.read_state();
-        state.get_current_version(clip_id).map(|version| state.describe_version(clip_id, version))
+        state.get_published_version(clip_id).map(|version| state.describe_version(clip_id, version))
     };
     let is_new = |file: &Manifest, stored: Option<&Clip>| stored.is_none_or(|clip| clip.clip_hash != file.clip_hash);
     let original = original.filter(|file| is_new(file, current.as_ref()));

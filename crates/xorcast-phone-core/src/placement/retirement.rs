@@ -55,6 +55,17 @@ impl Placement {
         }
     }
 
+    /// Retires `contents` on the phone's own authority; the driver evicts them without waiting for a report.
+    /// Returns `false` during a download, and the driver calls it again.
+    pub fn expire_contents(&mut self, contents: &[ContentId]) -> bool {
+        let ranges = Vec::from_iter(contents.iter().map(|&content| content..ContentId(content.0 + 1)));
+        self.retired.merge_ranges(self.retired.revision, &ranges);
+        if !self.is_downloading {
+            self.evict_retired_contents();
+        }
+        !self.is_downloading
+    }
+
     pub(super) fn is_awaiting_assignment(&self) -> bool {
         self.exchange.is_enrolling() || self.next_assignment.is_some()
     }

@@ -10,7 +10,7 @@ use xorcast_coding::Listing;
 
 use super::{Catalog, CatalogClip, State};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum CatalogEvent {
     Published {
@@ -20,7 +20,7 @@ pub enum CatalogEvent {
     Replaced {
         clip: CatalogClip,
     },
-    /// The version has another title, poster, low rendition or duration.
+    /// The version has other details, such as its title, or another low rendition or duration.
     Updated {
         clip: CatalogClip,
     },

@@ -5,6 +5,7 @@
 
 mod currency;
 mod events;
+mod expiry;
 mod names;
 mod posters;
 mod replicas;
@@ -28,10 +29,10 @@ use self::posters::PosterRequests;
 pub(crate) use self::posters::RESERVATION_STEP_BYTES;
 use self::replicas::Replicas;
 use self::store::CatalogStore;
-pub use self::types::{CatalogClip, CatalogRendition, Poster, PosterError};
+pub use self::types::{CatalogClip, CatalogRendition, CatalogSubtitles, Poster, PosterError};
 use crate::request::Registry;
 use crate::storage::DiskStorage;
-use crate::urls::{VersionKey, format_catalog_url, format_poster_url};
+use crate::urls::{VersionKey, format_catalog_url, format_poster_url, format_subtitles_url};
 use crate::{ClipVersion, PhoneOptions};
 
 /// A replica announces a change to all of its phones within this time too.
@@ -184,17 +185,25 @@ impl Catalog {
 
     fn describe_clip(&self, clip: ListedClip) -> CatalogClip {
         let registry = &self.0.registry;
-        let describe_file = |(rendition, file): (Rendition, &ListedFile)| CatalogRendition {
-            rendition,
-            size_bytes: file.size_bytes,
-            media_type: file.media_type,
-            starts_from_cache: self.has_first_segment(file) || registry.has_whole_clip(file.clip_hash),
+        let describe_file = |(rendition, file): (Rendition, &ListedFile)| {
+            let (starts_from_cache, cached_share) =
+                if registry.has_whole_clip(file.clip_hash) { (true, 1.0) } else { self.measure_cache(file) };
+            let (size_bytes, media_type) = (file.size_bytes, file.media_type);
+            CatalogRendition { rendition, size_bytes, media_type, starts_from_cache, cached_share }
+        };
+        let describe_subtitles = |subtitles: &xorcast_proto::ListedSubtitles| CatalogSubtitles {
+            language: subtitles.language.clone(),
+            url: format_subtitles_url(&registry.gateway_url, &clip.clip_id, subtitles),
         };
         let original = describe_file((Rendition::Original, &clip.original));
         let low_rendition = clip.low_rendition.as_ref().map(|file| describe_file((Rendition::Low, file)));
         CatalogClip {
             url: format_catalog_url(&registry.gateway_url, &describe_original(&clip)),
             poster_url: clip.poster.map(|poster| format_poster_url(&registry.gateway_url, &clip.clip_id, &poster.hash)),
+            subtitles: clip.subtitles.iter().flatten().map(describe_subtitles).collect(),
+            metadata: clip.metadata.and_then(|text| serde_json::from_str(&text).ok()),
+            expires_at_unix_s: clip.expires_at.map(|time| time.0 / 1_000_000),
+            cached_share: original.cached_share,
             clip_id: clip.clip_id,
             version: clip.version,
             publication_index: clip.publication_index,
@@ -207,13 +216,18 @@ impl Catalog {
         }
     }
 
-    fn has_first_segment(&self, file: &ListedFile) -> bool {
-        let (Some(storage), Some(&needed_count)) = (self.0.storage.upgrade(), file.source_piece_counts.first()) else {
-            return false;
-        };
+    /// Returns whether the cache holds the first segment, and its share of the whole file.
+    fn measure_cache(&self, file: &ListedFile) -> (bool, f64) {
+        let mut missing_counts = file.source_piece_counts.clone();
+        let total_count: u32 = missing_counts.iter().sum();
+        let Some(storage) = self.0.storage.upgrade().filter(|_| total_count > 0) else { return (false, 0.0) };
         let (mut pieces, piece_map) = (Vec::new(), PieceMap::new(&file.source_piece_counts));
         storage.cache.list_pieces(file.content, &mut pieces);
-        pieces.into_iter().filter(|&piece| piece_map.locate_piece(piece).0 == 0).count() >= needed_count as usize
+        for piece in pieces {
+            let count = &mut missing_counts[piece_map.locate_piece(piece).0];
+            *count = count.saturating_sub(1);
+        }
+        (missing_counts[0] == 0, 1.0 - f64::from(missing_counts.iter().sum::<u32>()) / f64::from(total_count))
     }
 }
 

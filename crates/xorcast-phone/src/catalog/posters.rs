@@ -1,4 +1,5 @@
 //! Fetches posters: all of them while the phone may fill outside a match, and otherwise those that the app asks for.
+//! Subtitles are stored, fetched and counted as posters are.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -68,15 +69,23 @@ impl Catalog {
     /// Returns `None` unless the listing has the clip, with a poster.
     pub async fn get_poster(&self, clip_id: &str) -> Result<Option<Poster>, PosterError> {
         let Some(poster) = self.find_listed_clip(clip_id).and_then(|clip| clip.poster) else { return Ok(None) };
-        let data = match self.0.store.load_poster(poster.hash).await {
-            Some(data) => data,
-            None => {
-                let data = self.fetch_poster(poster).await?;
-                _ = self.0.store.save_poster(poster.hash, data.clone()).await;
-                data
-            }
-        };
-        Ok(Some(Poster { media_type: poster.media_type, data }))
+        Ok(Some(Poster { media_type: poster.media_type, data: self.get_attachment(poster).await? }))
+    }
+
+    /// Returns a WebVTT file, or `None` unless the listing has the clip, with subtitles in `language`.
+    pub async fn get_subtitles(&self, clip_id: &str, language: &str) -> Result<Option<Bytes>, PosterError> {
+        let mut files = self.find_listed_clip(clip_id).and_then(|clip| clip.subtitles).into_iter().flatten();
+        let Some(subtitles) = files.find(|file| file.language.eq_ignore_ascii_case(language)) else { return Ok(None) };
+        self.get_attachment(subtitles.file).await.map(Some)
+    }
+
+    async fn get_attachment(&self, file: ListedPoster) -> Result<Bytes, PosterError> {
+        if let Some(data) = self.0.store.load_poster(file.hash).await {
+            return Ok(data);
+        }
+        let data = self.fetch_poster(file).await?;
+        _ = self.0.store.save_poster(file.hash, data.clone()).await;
+        Ok(data)
     }
 
     /// Returns the part of the quota that the listing's posters take.
@@ -130,7 +139,7 @@ impl Catalog {
     }
 
     fn list_posters(&self) -> Vec<ListedPoster> {
-        self.get_listing().list_clips().filter_map(|clip| clip.poster).collect()
+        self.get_listing().list_clips().flat_map(xorcast_proto::ListedClip::list_attachments).collect()
     }
 
     async fn fetch_poster(&self, poster: ListedPoster) -> Result<Bytes, PosterError> {

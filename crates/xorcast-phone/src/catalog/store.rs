@@ -1,6 +1,6 @@
 //! The listing and the posters in the data directory.
 //!
-//! The file `catalog` is one record with every bucket, and `posters/HASH` is a poster. Nothing is synced: every read is
+//! The file `catalog` is one record with every bucket, and `posters/HASH` is a poster or a file of subtitles. Nothing is synced: every read is
 //! verified, and what is missing or damaged is fetched again.
 
 use std::collections::BTreeSet;
@@ -70,7 +70,8 @@ impl CatalogStore {
 
     /// Also deletes the posters that `listing` does not name.
     pub async fn save_listing(&self, listing: Listing) -> io::Result<()> {
-        let hashes: BTreeSet<_> = listing.list_clips().filter_map(|clip| Some(clip.poster?.hash)).collect();
+        let hashes: BTreeSet<_> =
+            listing.list_clips().flat_map(ListedClip::list_attachments).map(|file| file.hash).collect();
         self.verified_posters.lock().retain(|hash| hashes.contains(hash));
         self.run_operation(move |directory| {
             let paths: BTreeSet<_> = hashes.iter().map(|hash| get_poster_path(directory, hash)).collect();
@@ -194,6 +195,9 @@ fn read_listing(path: &Path) -> io::Result<Listing> {
             low_rendition,
             taken_down_version: 0,
             publication_index: 0,
+            expires_at: None,
+            metadata: None,
+            subtitles: None,
         };
         let set_index = |clip: ListedClip| ListedClip { publication_index: clip.original.content.0, ..clip };
         return Ok(clips.map(convert_clip).map(set_index).collect());
@@ -265,6 +269,9 @@ mod tests {
             low_rendition: Some(file),
             taken_down_version: 0,
             publication_index: 7,
+            expires_at: None,
+            metadata: None,
+            subtitles: None,
         };
         let ListedClip { clip_id, version, title, duration, poster, original, low_rendition, .. } = clip.clone();
         let first_bucket = encode_message(&vec![(clip_id, version, title, duration, poster, original, low_rendition)]);

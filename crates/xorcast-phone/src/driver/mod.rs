@@ -11,6 +11,7 @@ mod connections;
 mod delivery;
 mod directory;
 mod disconnection;
+mod expiry;
 mod fill;
 mod fill_chunks;
 mod placement;
@@ -196,6 +197,7 @@ impl Driver {
         tasks.spawn(driver.clone().run_queued_orders(order_queue));
         tasks.spawn(driver.clone().run_suspension_detector());
         tasks.spawn(driver.clone().run_scrubber());
+        tasks.spawn(driver.clone().run_offline_expiry());
         tasks.spawn(driver.clone().run_directory_monitor());
         tasks.spawn(driver.clone().run_consent_monitor());
         tasks.spawn(driver.clone().run_placement_timer());

@@ -173,6 +173,25 @@ impl Driver {
         });
     }
 
+    /// Starts to evict `contents` without a majority's record. Returns whether the cache has none of their pieces.
+    pub(super) fn evict_expired_contents(&self, contents: &[xorcast_proto::ContentId]) -> bool {
+        let mut is_evicted = false;
+        self.update_placement_state(|state, _| {
+            if state.scrub.first_scrub != FirstScrub::Running
+                && state.queued_eviction_count == 0
+                && state.machine.expire_contents(contents)
+            {
+                is_evicted = contents.iter().all(|&content| self.storage.cache.get_prefix_length(content) == 0);
+                if !is_evicted {
+                    state.queued_eviction_count += 1;
+                    let lengths = contents.iter().map(|&content| (content, 0)).collect();
+                    _ = state.cache_operations.send(CacheOperation::Evict(lengths));
+                }
+            }
+        });
+        is_evicted
+    }
+
     pub(super) fn finish_eviction(&self) {
         self.update_placement_state(|state, _| state.queued_eviction_count -= 1);
     }

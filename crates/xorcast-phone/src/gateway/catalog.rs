@@ -26,7 +26,10 @@ pub(super) async fn route_request(catalog: Catalog, path: &str) -> Option<Result
     match path {
         "/catalog" => Some(Ok(build_listing_response(catalog).await)),
         "/catalog/events" => Some(Ok(build_events_response(catalog))),
-        _ => Some(build_poster_response(catalog, path.strip_prefix("/posters/")?).await),
+        _ => Some(match path.strip_prefix("/subtitles/").and_then(|path| path.split_once('/')) {
+            Some((language, encoded_id)) => build_subtitles_response(catalog, encoded_id, language).await,
+            None => build_poster_response(catalog, path.strip_prefix("/posters/")?).await,
+        }),
     }
 }
 
@@ -55,6 +58,13 @@ async fn build_poster_response(catalog: Catalog, encoded_id: &str) -> Result<Res
     Ok(start_response(StatusCode::OK, poster.media_type.as_str())
         .body(build_full_body(poster.data))
         .expect(VALID_HEADERS))
+}
+
+async fn build_subtitles_response(catalog: Catalog, encoded_id: &str, language: &str) -> Result<Response, HttpError> {
+    let text = catalog.get_subtitles(&decode_clip_id(encoded_id)?, language).await;
+    let text = text.map_err(|error| HttpError::new(StatusCode::SERVICE_UNAVAILABLE, error))?;
+    let text = text.ok_or_else(|| HttpError::new(StatusCode::NOT_FOUND, "the catalog has no such subtitles"))?;
+    Ok(start_response(StatusCode::OK, "text/vtt; charset=utf-8").body(build_full_body(text)).expect(VALID_HEADERS))
 }
 
 fn encode_json(value: &impl Serialize) -> String {

@@ -1,22 +1,21 @@
 //! `xorcast clip`
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{anyhow, ensure};
 use indicatif::{DecimalBytes, ProgressBar, ProgressFinish, ProgressStyle};
-use xorcast_api::{Clip, Forecast};
+use xorcast_api::{Clip, ClipMetadata, ClipTime, Forecast};
 use xorcast_editor::{
-    CatalogFinding, Draft, Editor, EditorError, NewClips, Selection, list_similar_id_warnings, parse_clock_duration,
-    read_forecast, select_new_clips_with_known_ids, select_stored_clips,
+    Draft, Editor, EditorError, LocalCopies, NewClips, PublicationEvent, STANDARD_INPUT, Selection, SubtitleFile,
+    TimeZone, list_similar_id_warnings, parse_clip_time, parse_clock_duration, read_forecast,
+    select_new_clips_with_known_ids, select_stored_clips,
 };
 use xorcast_proto::validate_weight;
 
 use crate::api_command::{ApiArguments, block_on, format_table};
-
-/// Each conflict means that another editor's commit has succeeded.
-const MAX_COMMIT_ATTEMPTS: usize = 20;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -25,6 +24,9 @@ pub struct Arguments {
     /// Commit files that only one of several origins has stored. Keep them until another origin has copied them.
     #[arg(long, global = true)]
     allow_single_copy: bool,
+    /// Do not generate a video's missing poster and low rendition with ffmpeg.
+    #[arg(long, global = true)]
+    no_generate: bool,
     #[command(subcommand)]
     action: Action,
 }
@@ -33,7 +35,7 @@ pub struct Arguments {
 enum Action {
     /// Publish files and directories. A file with the ID of an existing clip becomes its new version.
     Publish {
-        /// Files, or directories with their subdirectories. An HLS video is one clip. Hidden and CSV files are skipped.
+        /// Files, directories with their subdirectories, URLs, or - for standard input. An HLS video is one clip. Hidden and CSV files are skipped.
         #[arg(required = true)]
         paths: Vec<PathBuf>,
         /// The ID of a single clip [default: the file's path within the directory, without the extension; for an
@@ -51,13 +53,13 @@ enum Action {
     /// Publish a new version of an existing clip.
     Replace {
         clip_id: String,
-        /// A file, or the directory of an HLS video.
+        /// A file, the directory of an HLS video, a URL, or - for standard input.
         file: PathBuf,
         #[command(flatten)]
         options: FileOptions,
     },
-    /// Give stored versions a title, a poster or a low rendition.
-    #[command(group = clap::ArgGroup::new("change").required(true).multiple(true).args(["title", "poster", "low_rendition", "csv"]))]
+    /// Change the details of stored versions, such as a title, a low rendition or an expiry.
+    #[command(group = clap::ArgGroup::new("change").required(true).multiple(true).args(["title", "poster", "low_rendition", "csv", "subtitles", "metadata", "available_from", "expires_at"]))]
     Update {
         /// The one clip to change [default: every clip that the directories or the CSV file name]
         clip_id: Option<String>,
@@ -102,13 +104,28 @@ struct DetailOptions {
     /// A smaller file of the same duration for a single clip, or a directory of files that are named like their clips.
     #[arg(long, value_name = "PATH")]
     low_rendition: Option<PathBuf>,
-    /// A CSV file with clip_id and any of forecast_weight, title, poster, low_rendition, duration_s and
-    /// allow_shorter. It overrides the other options.
+    /// A CSV file with clip_id and any of forecast_weight, title, poster, low_rendition, duration_s,
+    /// allow_shorter, subtitles, metadata, available_from and expires_at. It overrides the other options.
     #[arg(long, visible_alias = "forecast", value_name = "FILE")]
     csv: Option<PathBuf>,
     /// Let a file that does not prove its end, such as an MPEG-TS or piped WebM file, replace a longer one.
     #[arg(long)]
     allow_shorter: bool,
+    /// A WebVTT or SubRip file for a single clip, such as goal.en.vtt or en=goal.srt, or `none`. Repeatable.
+    #[arg(long, value_name = "[LANGUAGE=]FILE")]
+    subtitles: Option<Vec<String>>,
+    /// A JSON object that the app gets with the clip. {} removes it.
+    #[arg(long, value_name = "JSON")]
+    metadata: Option<ClipMetadata>,
+    /// Until this time, phones store the clip, but neither list nor play it. Such as 2030-05-31T18:00+02:00, or `none`.
+    #[arg(long, value_name = "TIME")]
+    available_from: Option<String>,
+    /// At this time, the clip is taken down, and phones delete it. `none` removes the time.
+    #[arg(long, value_name = "TIME")]
+    expires_at: Option<String>,
+    /// The zone of times without a UTC offset, such as Europe/Berlin.
+    #[arg(long, value_name = "NAME", value_parser = TimeZone::get)]
+    time_zone: Option<TimeZone>,
 }
 
 #[derive(clap::Args)]
@@ -124,9 +141,28 @@ struct FileOptions {
 }
 
 impl DetailOptions {
-    fn build_selection(self, clip_id: Option<String>) -> Selection {
-        let Self { title, poster, low_rendition, csv, allow_shorter } = self;
-        Selection {
+    async fn build_selection(self, clip_id: Option<String>, copies: &mut LocalCopies) -> anyhow::Result<Selection> {
+        let Self { title, mut poster, mut low_rendition, csv, allow_shorter, subtitles, metadata, time_zone, .. } =
+            self;
+        let parse_time = |option: &str, text: Option<String>| {
+            let time = text.map(|text| parse_clip_time(&text, time_zone.as_ref())).transpose();
+            time.map_err(|cause| anyhow!("{option}: {cause}"))
+        };
+        let available_from = parse_time("--available-from", self.available_from)?;
+        let expires_at = parse_time("--expires-at", self.expires_at)?;
+        let mut subtitles =
+            subtitles.map(|texts| Vec::from_iter(texts.iter().filter_map(|text| SubtitleFile::parse_argument(text))));
+        for source in
+            poster.iter_mut().chain(&mut low_rendition).chain(subtitles.iter_mut().flatten().map(|file| &mut file.path))
+        {
+            copies.fetch_source(source).await?;
+        }
+        Ok(Selection {
+            subtitles,
+            metadata,
+            available_from,
+            expires_at,
+            time_zone,
             clip_id,
             title,
             poster,
@@ -134,7 +170,7 @@ impl DetailOptions {
             table: csv,
             allows_shorter: allow_shorter,
             ..Selection::default()
-        }
+        })
     }
 }
 
@@ -143,34 +179,46 @@ fn parse_weight_option(text: &str) -> anyhow::Result<f64> {
     Ok(validate_weight(weight).map(|()| weight)?)
 }
 
-pub fn run(Arguments { api, allow_single_copy, action }: Arguments) -> anyhow::Result<()> {
+pub fn run(Arguments { api, allow_single_copy, no_generate, action }: Arguments) -> anyhow::Result<()> {
     let (config, token) = api.load_credentials()?;
-    let editor = Editor::new(&config, &token)?;
-    block_on(run_action(&api, &if allow_single_copy { editor.allow_single_copy() } else { editor }, action))?
+    let mut editor = Editor::new(&config, &token)?;
+    editor.generates_files = !no_generate;
+    let (mut copies, editor) =
+        (editor.create_local_copies(), if allow_single_copy { editor.allow_single_copy() } else { editor });
+    let result = block_on(run_action(&api, &editor, &mut copies, action))?;
+    result.map_err(|error| anyhow!(copies.remove_directory_names(&format!("{error:#}"))))
 }
 
-async fn run_action(api: &ApiArguments, editor: &Editor, action: Action) -> anyhow::Result<()> {
+async fn run_action(
+    api: &ApiArguments,
+    editor: &Editor,
+    copies: &mut LocalCopies,
+    action: Action,
+) -> anyhow::Result<()> {
     let clips = match action {
         Action::Publish { paths, id, weight, options } => {
-            publish_files(editor, &paths, id, weight, options, BTreeSet::new()).await?
+            publish_files(editor, copies, paths, id, weight, options, BTreeSet::new()).await?
         }
         Action::List => editor.api.list_clips().await?,
         Action::Replace { mut clip_id, file, options } => {
             editor.resolve_clip_ids([&mut clip_id]).await?;
             let is_listed = editor.api.list_clips().await?.iter().any(|clip| clip.clip_id == clip_id);
             ensure!(is_listed, "clip {clip_id:?} is not in the catalog; `clip publish` adds new clips");
-            publish_files(editor, &[file], Some(clip_id.clone()), None, options, [clip_id].into()).await?
+            publish_files(editor, copies, vec![file], Some(clip_id.clone()), None, options, [clip_id].into()).await?
         }
         Action::Update { clip_id, details } => {
             let (catalog, known_ids) = (editor.api.list_clips().await?, editor.api.list_known_clip_ids().await?);
-            let drafts = select_stored_clips(&catalog, &known_ids, &details.build_selection(clip_id))?;
-            ensure!(!drafts.is_empty(), "the options give no selected clip a title, a poster or a low rendition");
+            let drafts = select_stored_clips(&catalog, &known_ids, &details.build_selection(clip_id, copies).await?)?;
+            ensure!(
+                !drafts.is_empty(),
+                "the options give no selected clip a title, a poster, a low rendition or another detail"
+            );
             if drafts.iter().any(|draft| draft.forecast_weight.is_some() || draft.duration.is_some()) {
                 eprintln!(
                     "warning: `clip update` changes no weight or duration; `clip forecast` and `clip segment` do"
                 );
             }
-            commit_drafts(editor, drafts, &[], false, BTreeSet::new()).await?
+            commit_drafts(editor, copies, drafts, &[], false, BTreeSet::new()).await?
         }
         Action::Segment { clip_ids, duration } => segment_clips(editor, clip_ids, duration).await?,
         Action::TakeDown { mut clip_ids } => {
@@ -203,16 +251,24 @@ async fn run_action(api: &ApiArguments, editor: &Editor, action: Action) -> anyh
 
 async fn publish_files(
     editor: &Editor,
-    paths: &[PathBuf],
+    copies: &mut LocalCopies,
+    mut paths: Vec<PathBuf>,
     clip_id: Option<String>,
     forecast_weight: Option<f64>,
     FileOptions { details, duration, allow_type_change }: FileOptions,
     stored_ids: BTreeSet<String>,
 ) -> anyhow::Result<Vec<Clip>> {
-    let selection = Selection { forecast_weight, duration, ..details.build_selection(clip_id) };
+    ensure!(
+        clip_id.is_some() || !paths.iter().any(|path| path == Path::new(STANDARD_INPUT)),
+        "standard input has no name; pass --id"
+    );
+    let selection = Selection { forecast_weight, duration, ..details.build_selection(clip_id, copies).await? };
+    for path in &mut paths {
+        copies.fetch_source(path).await?;
+    }
     let known_ids = if selection.table.is_some() { editor.api.list_known_clip_ids().await? } else { Vec::new() };
     let NewClips { drafts, skipped_files, other_weights } =
-        select_new_clips_with_known_ids(paths, known_ids, &selection)?;
+        select_new_clips_with_known_ids(&paths, known_ids, &selection)?;
     if !skipped_files.is_empty() {
         eprintln!("warning: these files are in no clip: {skipped_files:?}");
     }
@@ -221,46 +277,29 @@ async fn publish_files(
             eprintln!("warning: {} has no weight for {:?}, which gets the default", path.display(), draft.clip_id);
         }
     }
-    commit_drafts(editor, drafts, &other_weights, allow_type_change, stored_ids).await
+    commit_drafts(editor, copies, drafts, &other_weights, allow_type_change, stored_ids).await
 }
 
-/// Checks the drafts again if another editor changes one of their clips during the upload. `stored_ids` must be in
-/// the catalog.
+/// Shows the warnings and the progress of [`Editor::commit_drafts`].
 async fn commit_drafts(
     editor: &Editor,
+    copies: &LocalCopies,
     drafts: Vec<Draft>,
     other_weights: &[Forecast],
     allows_type_change: bool,
     stored_ids: BTreeSet<String>,
 ) -> anyhow::Result<Vec<Clip>> {
-    let mut findings = stored_ids.into_iter().map(|clip_id| (clip_id, CatalogFinding::default())).collect();
-    let mut attempt_count = 0;
-    loop {
-        attempt_count += 1;
-        let mut batch = editor.check_drafts(drafts.clone(), allows_type_change).await?;
-        findings = batch.compare_findings(&findings)?;
-        print_warnings(&batch.warnings);
-        if !other_weights.is_empty() {
-            let context = "the CSV file names clips that are not among the files to publish";
-            editor.add_weights(&mut batch, other_weights).await.context(context)?;
+    let progress = RefCell::new(ProgressBar::hidden());
+    let show_event = |event| match event {
+        PublicationEvent::Warning(text) => print_warnings(&[copies.remove_directory_names(&text)]),
+        PublicationEvent::Notice(text) => eprintln!("{text}"),
+        PublicationEvent::StageStarted { verb, total_bytes } => {
+            _ = progress.replace(create_progress_bar(verb, total_bytes))
         }
-        if let replaced_ids @ [_, ..] = &batch.list_replaced_ids()[..] {
-            eprintln!("These clips get a new version: {replaced_ids:?}");
-        }
-        let progress = create_progress_bar("Uploading", batch.count_upload_bytes())?;
-        match editor.commit_batch(batch, |size_bytes| progress.inc(size_bytes)).await {
-            Err(error) if error.is_version_conflict() && attempt_count < MAX_COMMIT_ATTEMPTS => {
-                progress.finish_and_clear();
-                eprintln!("Another editor has changed a clip during the upload. Checking the files again.");
-            }
-            Ok(clips) if !other_weights.is_empty() => {
-                progress.finish_and_clear();
-                eprintln!("Set the weights of {} clips that are not among the files.", other_weights.len());
-                return Ok(clips);
-            }
-            result => return Ok(result?),
-        }
-    }
+        PublicationEvent::FileProcessed { size_bytes } => progress.borrow().inc(size_bytes),
+        PublicationEvent::StageEnded => progress.borrow().finish_and_clear(),
+    };
+    Ok(editor.commit_drafts(drafts, other_weights, allows_type_change, stored_ids, show_event).await?)
 }
 
 async fn segment_clips(
@@ -274,7 +313,7 @@ async fn segment_clips(
     let unknown_ids: Vec<_> = clip_ids.iter().filter(is_unknown).cloned().collect();
     ensure!(unknown_ids.is_empty(), EditorError::UnknownClips(unknown_ids));
     clips.retain(|clip| if clip_ids.is_empty() { clip.duration_s.is_none() } else { clip_ids.contains(&clip.clip_id) });
-    let progress = create_progress_bar("Segmenting", clips.iter().map(|clip| clip.size_bytes).sum())?;
+    let progress = create_progress_bar("Segmenting", clips.iter().map(|clip| clip.size_bytes).sum());
     let segmentation = editor.segment_clips(&clips, duration, |size_bytes| progress.inc(size_bytes)).await?;
     progress.finish_and_clear();
     print_warnings(&segmentation.warnings);
@@ -282,11 +321,12 @@ async fn segment_clips(
     Ok(segmentation.clips)
 }
 
-fn create_progress_bar(verb: &'static str, total_bytes: u64) -> anyhow::Result<ProgressBar> {
-    let style = ProgressStyle::with_template("{msg} {wide_bar} {decimal_bytes}/{decimal_total_bytes}, {eta} left")?;
+fn create_progress_bar(verb: &'static str, total_bytes: u64) -> ProgressBar {
+    let style = ProgressStyle::with_template("{msg} {wide_bar} {decimal_bytes}/{decimal_total_bytes}, {eta} left")
+        .expect("the template is valid");
     let progress = ProgressBar::new(total_bytes).with_style(style).with_finish(ProgressFinish::AndClear);
     progress.set_message(verb);
-    Ok(progress)
+    progress
 }
 
 fn print_warnings(warnings: &[String]) {
@@ -316,7 +356,23 @@ fn format_catalog(clips: &[Clip]) -> String {
         ]
     };
     let header = ["CLIP", "VERSION", "SIZE", "WEIGHT", "PER PHONE", "PLACED ON", "DURATION", "LOW", "POSTER", "TITLE"];
-    format_table(header, clips.iter().map(format_row))
+    let format_times = |clip: &Clip| {
+        let [available_from, expires_at] =
+            [clip.available_from, clip.expires_at].map(|time| time.unwrap_or(ClipTime(None)).to_string());
+        [
+            clip.clip_id.clone(),
+            available_from,
+            expires_at,
+            if clip.is_embargoed { "embargoed" } else { "available" }.to_owned(),
+        ]
+    };
+    let time_rows =
+        Vec::from_iter(clips.iter().filter(|clip| clip.available_from.or(clip.expires_at).is_some()).map(format_times));
+    let mut tables = vec![format_table(header, clips.iter().map(format_row))];
+    if !time_rows.is_empty() {
+        tables.push(format_table(["CLIP", "AVAILABLE FROM", "EXPIRES AT", "STATE"], time_rows));
+    }
+    tables.join("\n\n")
 }
 
 fn format_weight(weight: f64) -> String {

@@ -15,11 +15,14 @@ mod moves;
 #[cfg(target_os = "linux")]
 mod one_address;
 mod peering;
+mod publishing;
 mod renewal;
 mod repeated_commands;
 #[cfg(target_os = "linux")]
 mod restore_sequences;
 mod restores;
+#[cfg(target_os = "linux")]
+mod rights;
 mod rolling_upgrade;
 mod safe_changes;
 #[cfg(target_os = "linux")]

@@ -1,0 +1,103 @@
+//! Embargoes and expiries (journal/clip-rights.md).
+//!
+//! No reader compares a clip's times with its clock. The log ends an embargo and takes an expired clip down, so every
+//! planner and every phone's listing changes at the same entry.
+
+use serde::{Deserialize, Serialize};
+use xorcast_api::ClipDetails;
+use xorcast_proto::{Timestamp, validate_availability};
+
+use super::VenueState;
+use super::catalog::{Catalog, create_clip_error};
+use crate::{Command, CommandError};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Availability {
+    pub(super) available_from: Option<Timestamp>,
+    pub(super) expires_at: Option<Timestamp>,
+    pub(super) is_embargoed: bool,
+}
+
+impl Availability {
+    pub(super) fn is_unlimited(&self) -> bool {
+        *self == Self::default()
+    }
+
+    pub(super) fn merge_details(self, details: &ClipDetails) -> Self {
+        Self {
+            available_from: details.available_from.map_or(self.available_from, |time| time.0),
+            expires_at: details.expires_at.map_or(self.expires_at, |time| time.0),
+            is_embargoed: details.available_from.map_or(self.is_embargoed, |time| time.0.is_some()),
+        }
+    }
+
+    fn is_embargo_over(&self, now: Timestamp) -> bool {
+        self.is_embargoed && self.available_from <= Some(now)
+    }
+
+    fn is_expired(&self, now: Timestamp) -> bool {
+        self.expires_at.is_some_and(|time| time <= now)
+    }
+}
+
+fn list_details(command: &Command) -> Vec<(&String, &ClipDetails)> {
+    match command {
+        Command::Publish(clips) => clips.iter().map(|clip| (&clip.clip_id, &clip.details)).collect(),
+        Command::UpdateClips(clips) => clips.iter().map(|clip| (&clip.clip_id, &clip.details)).collect(),
+        _ => Vec::new(),
+    }
+}
+
+impl Catalog {
+    pub(super) fn is_embargoed(&self, clip_id: &str) -> bool {
+        self.clips.get(clip_id).is_some_and(|clip| clip.availability.is_embargoed)
+    }
+
+    /// Fails if `command` would leave one of its clips expired at `now`, or never available.
+    pub(super) fn check_availability(&self, command: &Command, now: Timestamp) -> Result<(), CommandError> {
+        list_details(command).into_iter().try_for_each(|(clip_id, details)| {
+            let times =
+                self.clips.get(clip_id).map(|clip| clip.availability).unwrap_or_default().merge_details(details);
+            validate_availability(times.available_from, times.expires_at, now)
+                .map_err(|cause| create_clip_error(clip_id, cause))
+        })
+    }
+
+    /// Ends the embargoes that `command` has given its clips, if they are over at `now`.
+    pub(super) fn end_past_embargoes(&mut self, command: &Command, now: Timestamp) {
+        for (clip_id, _) in list_details(command) {
+            if let Some(clip) = self.clips.get_mut(clip_id) {
+                clip.availability.is_embargoed &= !clip.availability.is_embargo_over(now);
+            }
+        }
+    }
+
+    fn list_current_availabilities(&self) -> impl Iterator<Item = (&String, &Availability)> {
+        self.clips
+            .iter()
+            .filter(|(_, clip)| clip.current.is_some())
+            .map(|(clip_id, clip)| (clip_id, &clip.availability))
+    }
+}
+
+impl VenueState {
+    /// Returns whether a [`Command::ApplyClipTimes`] at `now` has an effect.
+    pub fn has_due_clip_times(&self, now: Timestamp) -> bool {
+        self.catalog.list_current_availabilities().any(|(_, times)| times.is_embargo_over(now) || times.is_expired(now))
+    }
+
+    pub(super) fn apply_clip_times(&mut self, now: Timestamp) -> Result<(), CommandError> {
+        if !self.has_due_clip_times(now) {
+            return Ok(());
+        }
+        for clip in self.catalog.clips.values_mut() {
+            clip.availability.is_embargoed &= !clip.availability.is_embargo_over(now);
+        }
+        let expired = self.catalog.list_current_availabilities().filter(|(_, times)| times.is_expired(now));
+        let clip_ids = Vec::from_iter(expired.map(|(clip_id, _)| clip_id.clone()));
+        self.catalog.take_down_clips(&clip_ids)?;
+        // The write revision is also the listing's.
+        self.write_revisions.record_write(&Command::TakeDown { clip_ids }, false);
+        Ok(())
+    }
+}

@@ -1,0 +1,72 @@
+//! A whole publication or update, for the command and for an origin's endpoint.
+
+use std::collections::BTreeSet;
+
+use xorcast_api::{Clip, Forecast};
+
+use crate::{CatalogFinding, Draft, Editor, EditorError};
+
+/// Each conflict means that another editor's commit has succeeded.
+const MAX_COMMIT_ATTEMPTS: usize = 20;
+
+/// What [`Editor::commit_drafts`] reports while it runs.
+pub enum PublicationEvent {
+    Warning(String),
+    Notice(String),
+    StageStarted { verb: &'static str, total_bytes: u64 },
+    FileProcessed { size_bytes: u64 },
+    StageEnded,
+}
+
+impl Editor {
+    /// Checks and commits `drafts`, and again if another editor changes one of their clips during the upload.
+    /// `stored_ids` must be in the catalog.
+    pub async fn commit_drafts(
+        &self,
+        drafts: Vec<Draft>,
+        other_weights: &[Forecast],
+        allows_type_change: bool,
+        stored_ids: BTreeSet<String>,
+        on_event: impl Fn(PublicationEvent),
+    ) -> Result<Vec<Clip>, EditorError> {
+        use PublicationEvent::{FileProcessed, Notice, StageEnded, StageStarted, Warning};
+        let mut findings = stored_ids.into_iter().map(|clip_id| (clip_id, CatalogFinding::default())).collect();
+        let mut attempt_count = 0;
+        loop {
+            attempt_count += 1;
+            let mut batch = self.check_drafts(drafts.clone(), allows_type_change).await?;
+            findings = batch.compare_findings(&findings)?;
+            if !other_weights.is_empty() {
+                self.add_weights(&mut batch, other_weights)
+                    .await
+                    .map_err(|error| EditorError::OtherWeights(error.into()))?;
+            }
+            if self.generates_files {
+                batch.generate_missing_files(self.geometry, &on_event).await;
+            }
+            let warnings = batch.warnings.iter().cloned().chain(batch.list_lost_files());
+            warnings.for_each(|warning| on_event(Warning(warning)));
+            if let replaced_ids @ [_, ..] = &batch.list_replaced_ids()[..] {
+                on_event(Notice(format!("These clips get a new version: {replaced_ids:?}")));
+            }
+            on_event(StageStarted { verb: "Uploading", total_bytes: batch.count_upload_bytes() });
+            let result = self.commit_batch(batch, |size_bytes| on_event(FileProcessed { size_bytes })).await;
+            on_event(StageEnded);
+            match result {
+                Err(error) if error.is_version_conflict() && attempt_count < MAX_COMMIT_ATTEMPTS => {
+                    on_event(Notice(
+                        "Another editor has changed a clip during the upload. Checking the files again.".into(),
+                    ));
+                }
+                Ok(clips) if !other_weights.is_empty() => {
+                    on_event(Notice(format!(
+                        "Set the weights of {} clips that are not among the files.",
+                        other_weights.len()
+                    )));
+                    return Ok(clips);
+                }
+                result => return result,
+            }
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! A publication in one request. The origin runs the editor's steps on the body, with the caller's token.
+
+use std::cell::RefCell;
+use std::io;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::{Body, HttpBody};
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Path, Query, State};
+use axum::http::{HeaderMap, StatusCode, header};
+use futures_util::TryStreamExt;
+use tokio::sync::{Semaphore, oneshot};
+use xorcast_api::{ApiError, ErrorCode, UploadQuery, UploadResult};
+use xorcast_editor::{Draft, DraftError, Editor, EditorError, LocalCopies, PublicationEvent, parse_clock_duration};
+use xorcast_net::Token;
+use xorcast_proto::{MediaType, validate_clip_id};
+use xorcast_validation::ValidationError;
+
+use crate::context::Context;
+use crate::http_error::HttpError;
+use crate::upload::check_editor;
+
+/// Each request holds a temporary file of up to a clip's size.
+static OPEN_REQUESTS: Semaphore = Semaphore::const_new(16);
+/// Each of these can run ffmpeg.
+static RUNNING_PUBLICATIONS: Semaphore = Semaphore::const_new(2);
+
+pub async fn publish_body(
+    State(context): State<Arc<Context>>,
+    Path(clip_id): Path<String>,
+    query: Result<Query<UploadQuery>, QueryRejection>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Json<UploadResult>, HttpError> {
+    check_editor(State(context.clone()), headers.clone()).await?;
+    let Query(query) = query.map_err(|error| HttpError::new(error.status(), error.body_text()))?;
+    let draft = build_draft(clip_id, &query)?;
+    let get_header = |name| headers.get(name).and_then(|value| value.to_str().ok()).unwrap_or_default();
+    let content_type = get_header(header::CONTENT_TYPE);
+    if content_type.to_ascii_lowercase().starts_with("multipart/") {
+        return Err(HttpError::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "the body is a form; expected the file itself"));
+    }
+    let token = Token::from(get_header(header::AUTHORIZATION).split_once(' ').unwrap_or_default().1);
+    let mut editor = Editor::new(&context.latest_config.borrow(), &token).map_err(create_unavailable_error)?;
+    editor.generates_files = !query.no_generate;
+    let editor = if query.allow_single_copy { editor.allow_single_copy() } else { editor };
+
+    let _open_permit =
+        OPEN_REQUESTS.try_acquire().map_err(|_| create_unavailable_error("too many publications are open"))?;
+    let named_type: MediaType = serde_json::from_value(content_type.into()).unwrap_or_default();
+    let (file_name, mut copies) = (format!("body.{}", named_type.get_extension()), editor.create_local_copies());
+    let (announced_bytes, chunks) = (body.size_hint().lower(), body.into_data_stream().map_err(io::Error::other));
+    let file = copies.save_stream(&file_name, announced_bytes, chunks).await.map_err(convert_body_error)?;
+
+    let running_permit = RUNNING_PUBLICATIONS.acquire().await;
+    let (mut sender, receiver) = oneshot::channel();
+    // The editor's checks block, so they get their own thread and runtime.
+    let run_publication = move || {
+        let (_permit, draft) = (running_permit, Draft { file: Some(file), ..draft });
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        let result = runtime.map_err(create_unavailable_error).and_then(|runtime| {
+            runtime.block_on(async {
+                tokio::select! {
+                    result = publish_draft(&editor, draft, query.allow_type_change, &copies) => result,
+                    () = sender.closed() => Err(create_unavailable_error("the client has left")),
+                }
+            })
+        });
+        _ = sender.send(result);
+    };
+    std::thread::Builder::new().name("publication".into()).spawn(run_publication).map_err(create_unavailable_error)?;
+    receiver.await.map_err(create_unavailable_error)?.map(Json)
+}
+
+fn build_draft(clip_id: String, query: &UploadQuery) -> Result<Draft, HttpError> {
+    validate_clip_id(&clip_id).map_err(create_input_error)?;
+    Ok(Draft {
+        clip_id,
+        title: query.title.clone(),
+        forecast_weight: query.forecast_weight,
+        duration: query.duration.as_deref().map(parse_clock_duration).transpose().map_err(create_input_error)?,
+        metadata: query.metadata.as_deref().map(str::parse).transpose().map_err(create_input_error)?,
+        available_from: query.available_from,
+        expires_at: query.expires_at,
+        allows_shorter: Some(query.allow_shorter),
+        ..Draft::default()
+    })
+}
+
+async fn publish_draft(
+    editor: &Editor,
+    draft: Draft,
+    allows_type_change: bool,
+    copies: &LocalCopies,
+) -> Result<UploadResult, HttpError> {
+    let warnings = RefCell::new(Vec::new());
+    let record_warning = |event| {
+        if let PublicationEvent::Warning(text) = event {
+            warnings.borrow_mut().push(copies.remove_directory_names(&text));
+        }
+    };
+    let result = editor.commit_drafts(vec![draft], &[], allows_type_change, Default::default(), record_warning).await;
+    let clip = result.map_err(|error| convert_editor_error(&error, copies))?.pop();
+    let clip = clip.ok_or_else(|| create_unavailable_error("the replica has returned no clip"))?;
+    Ok(UploadResult { clip, warnings: [warnings.into_inner(), editor.list_origin_warnings()].concat() })
+}
+
+fn create_unavailable_error(cause: impl ToString) -> HttpError {
+    HttpError::new(StatusCode::SERVICE_UNAVAILABLE, cause)
+}
+
+fn create_input_error(cause: impl ToString) -> HttpError {
+    HttpError::new(StatusCode::UNPROCESSABLE_ENTITY, cause)
+}
+
+fn convert_body_error(error: io::Error) -> HttpError {
+    let status = match error.kind() {
+        io::ErrorKind::FileTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+        io::ErrorKind::StorageFull => StatusCode::INSUFFICIENT_STORAGE,
+        io::ErrorKind::Other => StatusCode::BAD_REQUEST,
+        _ => StatusCode::INTERNAL_SERVER_ERROR,
+    };
+    HttpError::new(status, format!("cannot store the body: {error}"))
+}
+
+fn convert_editor_error(error: &EditorError, copies: &LocalCopies) -> HttpError {
+    let (status, code) = match error {
+        EditorError::Api(ApiError::Rejected { status, code, .. }) => (*status, *code),
+        EditorError::Api(_) | EditorError::Origin(_) => (503, None),
+        EditorError::LaterTakedown(_) | EditorError::LaterRepublication(_) | EditorError::LaterReplacement(_) => {
+            (409, Some(ErrorCode::VersionConflict))
+        }
+        EditorError::Clip { cause, .. } => match **cause {
+            DraftError::Transfer(_) | DraftError::TemporaryFile(_) => (503, None),
+            DraftError::Validation(ValidationError::Shorter { .. }) => (422, Some(ErrorCode::ShorterReplacement)),
+            DraftError::Validation(ValidationError::TypeChange { .. }) => (422, Some(ErrorCode::TypeChange)),
+            _ => (422, None),
+        },
+        _ => (422, None),
+    };
+    // The query's parameters are named like the command's options.
+    let rename_option =
+        |text: String, name: &str| text.replace(&format!("--{name}"), &format!("{}=true", name.replace('-', "_")));
+    let message = copies.remove_directory_names(&error.to_string());
+    let message = ["allow-shorter", "allow-type-change", "allow-single-copy"].into_iter().fold(message, rename_option);
+    HttpError::new(StatusCode::from_u16(status).unwrap_or(StatusCode::BAD_GATEWAY), message).with_code(code)
+}

@@ -1,0 +1,71 @@
+//! The ways of publishing a file, and the files that ffmpeg adds.
+
+use axum::routing::get;
+use serde_json::{Value, json};
+
+use super::run_cluster_script;
+
+/// Returns the JSON that follows each `RESULT ` at the start of a line.
+fn list_results(output: &str) -> Vec<Value> {
+    output.lines().filter_map(|line| serde_json::from_str(line.strip_prefix("RESULT ")?).ok()).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn file_url_pipe_and_request_body_give_one_clip_with_generated_files() {
+    let directory = tempfile::tempdir().unwrap();
+    crate::shell::run_script(
+        directory.path(),
+        "ffmpeg -v error -f lavfi -i testsrc2=d=3:s=640x360 -f lavfi -i sine=d=3 -crf 10 a.mp4",
+    );
+    let path = directory.path().join("a.mp4");
+    let video = std::fs::read(&path).unwrap();
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let variables = format!("url=http://{}; cp {} file.mp4", listener.local_addr().unwrap(), path.display());
+    tokio::spawn(axum::serve(listener, axum::Router::new().route("/url.mp4", get(async || video))).into_future());
+    let script = r#"
+        print_result() { "$@" > result.json; echo "RESULT $(tr -d '\n' < result.json)"; }
+        upload() { curl -sS --fail-with-body --cacert ca.pem -H "Authorization: Bearer $(cat secrets/editor.token)" -T $1 "${origin_urls[1]}/v1/publications/$2"; }
+        start_cluster
+        xorcast clip take-down goal
+        printf '1\r\n00:00:01,000 --> 00:00:02,000\r\nTor\r\n' > file.de.srt
+        xorcast clip publish file.mp4 --subtitles file.de.srt --metadata '{"team": "home"}'
+        xorcast clip publish "$url/url.mp4?signature=1"
+        cat file.mp4 | xorcast clip publish - --id pipe
+        upload file.mp4 'half-1/body?title=1%3A0' | grep '"title":"1:0"'
+        xorcast clip publish file.mp4 --id plain --no-generate
+
+        head -c 100000 file.mp4 > cut.mp4
+        upload cut.mp4 half-1/body 2>&1 | grep 'error: 422'
+        upload file.mp4 'half-1/body?titel=a' 2>&1 | grep 'unknown field `titel`'
+        expect_error 'pass --id' xorcast clip publish - < file.mp4
+        expect_error 'cannot read standard input' xorcast clip replace pipe - < cut.mp4
+        expect_error '404 Not Found' xorcast clip publish $url/missing.mp4
+        print_result xorcast clip list --json
+
+        start_phone --no-radio
+        gateway_url=$(grep -om1 'http://[^"]*' phone.events)
+        wait_until 'curl -fsS $gateway_url/catalog | grep is_synchronized.:true'
+        print_result curl -fsS $gateway_url/catalog
+        curl -fsS $gateway_url/subtitles/de/file | grep -x '00:00:01.000 --> 00:00:02.000'
+        curl -fsS --retry 20 $gateway_url/clips/half-1%2Fbody | cmp - file.mp4
+    "#;
+    let [clips, catalog] = &list_results(&run_cluster_script(&format!("{variables}\n{script}")).await)[..] else {
+        panic!()
+    };
+    let clips = clips.as_array().unwrap();
+    assert_eq!(
+        Vec::from_iter(clips.iter().map(|clip| &clip["clip_id"])),
+        ["file", "half-1/body", "pipe", "plain", "url"]
+    );
+    for clip in clips {
+        for key in ["clip_hash", "encoding_hash", "media_type", "duration_s", "version"] {
+            assert_eq!(clip[key], clips[0][key], "{key} of {clip}");
+        }
+        let low_bytes = clip["low_rendition"]["size_bytes"].as_u64();
+        let has_small_rendition =
+            low_bytes.is_some_and(|low_bytes| 3 * low_bytes < clip["size_bytes"].as_u64().unwrap());
+        assert_eq!([has_small_rendition, clip["poster_bytes"].is_u64()], [clip["clip_id"] != "plain"; 2], "{clip}");
+    }
+    let listed = &catalog["clips"][0];
+    assert_eq!((&listed["metadata"], &listed["subtitles"][0]["language"]), (&json!({"team": "home"}), &json!("de")));
+}
