@@ -105,7 +105,7 @@ async fn https_page_plays_eight_pinned_streams_and_its_feed_follows_the_catalog(
     }
     let posters = "-i clips/clip-0.mp4 -frames:v 1 clips/clip-8.png -frames:v 1 -s 32x18 other.png";
     run_program(directory, "ffmpeg", posters).await?;
-    run_program(directory, XORCAST, "clip publish clips --poster clips").await?;
+    run_program(directory, XORCAST, "clip publish clips --poster clips --no-generate").await?;
     let page = FanPage::start_https(&phone, &cluster.setup.radio.tls).await?;
     let browser = Browser::start_with_size(320, 568).await?;
     browser.open_url(&page.url).await?;
@@ -141,7 +141,7 @@ async fn https_page_plays_eight_pinned_streams_and_its_feed_follows_the_catalog(
     let describe_focus = "[document.activeElement.dataset.clipId, document.activeElement.getBoundingClientRect().top]";
     let focus = browser.evaluate_expression(describe_focus).await?;
     assert_eq!(focus[0], "clip-1");
-    run_program(directory, XORCAST, "clip publish clips/clip-0.mp4 --id z-highlight").await?;
+    run_program(directory, XORCAST, "clip publish clips/clip-0.mp4 --id z-highlight --no-generate").await?;
     wait_for_condition(&browser, "document.querySelector('#feed button').textContent.startsWith('Newz-highlight')")
         .await?;
     assert_eq!(browser.evaluate_expression(describe_focus).await?, focus);
@@ -159,7 +159,7 @@ async fn page_explains_each_failure_and_recovers_by_itself() -> Result<()> {
     encode_video(directory, "clips/goal.mp4", 0, 1_500_000, 8, "").await?;
     encode_video(directory, "clips/save.mp4", 1, 100_000, 8, "").await?;
     run_program(directory, "ffmpeg", "-i clips/save.mp4 -t 1 -c:v mpeg2video clips/unsupported.mp4").await?;
-    run_program(directory, XORCAST, "clip publish clips").await?;
+    run_program(directory, XORCAST, "clip publish clips --no-generate").await?;
     let page = FanPage::start(&phone).await?;
     let browser = open_page(&page).await?;
     browser.wait_for_texts(&["unsupported"]).await?;
@@ -194,7 +194,7 @@ async fn next_button_plays_each_container_to_its_end() -> Result<()> {
     for (seed, name) in ["a.mkv", "b.ts", "c/index.m3u8"].into_iter().enumerate() {
         encode_video(directory, &format!("clips/{name}"), seed, 200_000, 2, "").await?;
     }
-    run_program(directory, XORCAST, "clip publish clips").await?;
+    run_program(directory, XORCAST, "clip publish clips --no-generate").await?;
     let page = FanPage::start(&phone).await?;
     let browser = open_page(&page).await?;
     wait_for_condition(&browser, "document.querySelectorAll('#feed button').length == 3").await?;

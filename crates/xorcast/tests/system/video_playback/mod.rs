@@ -120,7 +120,7 @@ impl Cell {
             fastrand::Rng::with_seed(index as u64).fill(&mut content);
             std::fs::write(cluster.get_directory().join(format!("clips/load-{index}.bin")), &content)?;
         }
-        run_program(cluster.get_directory(), XORCAST, "clip publish clips --weight 1").await?;
+        run_program(cluster.get_directory(), XORCAST, "clip publish clips --weight 1 --no-generate").await?;
         cluster.operator.wait_for_allocation().await?;
         let (mut peers, mut apps) = (Vec::new(), Vec::new());
         for id in (0..self.count_phones() as u64).map(PhoneId) {
