@@ -138,6 +138,17 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         with self.assertRaisesRegex(PhoneError.InvalidOptions, "expected SCHEME://HOST"):
             phone.allow_web_origin("*")
 
+    async def test_play_is_readable_after_a_pause_and_a_jump(self) -> None:
+        phone = await self.start_phone(self.build_options())
+        stream = await phone.play_clip(CLIP_ID, allows_low_rendition=True)
+        stream.pause()
+        await stream.resume(timedelta(seconds=1))
+        stream.seek_to(timedelta(seconds=2))
+        await stream.wait_for_booking()
+        self.assertEqual(await stream.read_bytes(1000, 10), CONTENT[1000:1010])
+        with self.assertRaises(PhoneError.Refused):
+            await phone.play_clip("unknown", allows_low_rendition=True)
+
     async def test_phone_takes_new_credentials_and_rejects_invalid_ones(self) -> None:
         options = self.build_options()
         phone = await self.start_phone(options)

@@ -130,6 +130,23 @@ async fn real_phones_get_their_clips_through_their_links() {
 }
 
 #[tokio::test]
+async fn cancelled_plays_have_their_version_and_their_sources_and_pass_the_check() {
+    let _permit = acquire_cluster_permit().await;
+    let directory = create_workload(|options| {
+        (options.min_clip_mb, options.max_clip_mb, options.storage_mb) = (150.0, 150.0, 300.0);
+        (options.play_share, options.cancel_share, options.unplaced_share) = (1.0, 1.0, 0.0);
+    });
+    for command in ["run workload --work-directory work", "simulate workload"] {
+        assert_success(&run_command(&directory, &format!("{command} --output results")).await);
+        let records: Vec<RequestRecord> = read_records(&directory.path().join("results")).unwrap();
+        let has_partial_delivery = |record: &RequestRecord| {
+            record.outcome == xorcast_workload::Outcome::Cancelled && record.version == Some(1) && record.hash.is_none()
+        };
+        assert!(records.iter().any(has_partial_delivery), "{command}: {records:?}");
+    }
+}
+
+#[tokio::test]
 async fn simulated_results_have_the_ids_of_the_workload_and_pass_the_check() {
     let directory = create_workload(|_| {});
     rewrite_ids(&directory);

@@ -206,3 +206,41 @@ async fn next_button_plays_each_container_to_its_end() -> Result<()> {
     }
     browser.check_console().await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "a benchmark that needs idle cores: a fan watches a feed in a loaded cell for two minutes"]
+async fn feed_plays_without_a_stall() -> Result<()> {
+    let watch_times_s = [3, 12, 2, DURATION_S - 1, 5, 25];
+    let video_count = watch_times_s.len();
+    let cell = Cell { clip_bytes: CLIP_BYTES, stored_share: 0.3, video_count, load_clip_count: 12, backlog_s: 20.0 };
+    let cluster = cell.start_cluster().await?;
+    for index in 0..video_count {
+        publish_video(cluster.get_directory(), &format!("video-{index}"), index).await?;
+    }
+    std::fs::create_dir(cluster.get_directory().join("clips"))?;
+    let (mut peers, phones) = cell.place_clips(&cluster, 1).await?;
+    let page = FanPage::start(&phones[0]).await?;
+    let browser = open_page(&page).await?;
+    wait_for_condition(&browser, "document.querySelector('[data-clip-id=video-0]')").await?;
+    let count_stalls = format!(
+        "(window.video = {VIDEO}, window.stallCount = 0, video.onwaiting = () => stallCount += video.currentTime > 0, 0)"
+    );
+    browser.evaluate_expression(&count_stalls).await?;
+    for (index, watch_time_s) in watch_times_s.into_iter().enumerate() {
+        apply_load(&mut peers, 2 * index..2 * index + 2).await?;
+        browser.evaluate_expression(&format!("document.querySelector('[data-clip-id=video-{index}]').click()")).await?;
+        wait_for_condition(&browser, &format!("video.currentTime > 0.5 && {STATUS}.startsWith('Started')")).await?;
+        println!("{}", browser.evaluate_expression(STATUS).await?);
+        if index == video_count - 1 {
+            browser.evaluate_expression("video.pause()").await?;
+            tokio::time::sleep(Duration::from_secs(8)).await;
+            browser.evaluate_expression("video.play()").await?;
+        }
+        for time_s in 1..=watch_time_s {
+            wait_for_condition(&browser, &format!("video.currentTime >= {time_s}")).await?;
+        }
+        println!("{}", browser.evaluate_expression("document.getElementById('sources').textContent").await?);
+    }
+    assert_eq!(browser.evaluate_expression("stallCount").await?, 0);
+    browser.check_console().await
+}
