@@ -11,9 +11,9 @@ const CLIP_BYTES: u64 = 3_000_000;
 const VIDEO: &str = "document.querySelector('video')";
 const STATUS: &str = "document.getElementById('status').textContent";
 
-async fn publish_video(directory: &Path, clip_id: &str, seed: usize) -> Result<()> {
+async fn publish_video(directory: &Path, clip_id: &str, seed: usize, size_bytes: u64) -> Result<()> {
     let [original, low] = ["mp4", "low.mp4"].map(|extension| format!("videos/{clip_id}.{extension}"));
-    encode_video(directory, &original, seed, CLIP_BYTES, DURATION_S, "").await?;
+    encode_video(directory, &original, seed, size_bytes, DURATION_S, "").await?;
     encode_video(directory, &low, seed, CLIP_BYTES / 16, DURATION_S, "").await?;
     run_program(directory, "ffmpeg", &format!("-i {original} -frames:v 1 videos/{clip_id}.jpg")).await?;
     let mut command = Command::new(XORCAST);
@@ -65,7 +65,7 @@ async fn page_lists_plays_seeks_shows_a_highlight_and_falls_back_to_the_low_rend
     let cell = Cell { clip_bytes: CLIP_BYTES, stored_share: 0.5, video_count: 2, load_clip_count: 4, backlog_s: 8.0 };
     let cluster = cell.start_cluster().await?;
     let directory = cluster.get_directory();
-    tokio::try_join!(publish_video(directory, "goal", 0), publish_video(directory, "save", 1))?;
+    tokio::try_join!(publish_video(directory, "goal", 0, CLIP_BYTES), publish_video(directory, "save", 1, CLIP_BYTES))?;
     std::fs::create_dir(directory.join("clips"))?;
     let (mut peers, phones) = cell.place_clips(&cluster, 1).await?;
     let (page, browser) = (FanPage::start(&phones[0]).await?, Browser::start(400).await?);
@@ -83,7 +83,7 @@ async fn page_lists_plays_seeks_shows_a_highlight_and_falls_back_to_the_low_rend
     wait_for_condition(&browser, "!video.seeking && video.currentTime > 40.5").await?;
     wait_for_condition(&browser, "document.getElementById('sources').textContent.includes('from XORs')").await?;
 
-    publish_video(directory, "highlight", 2).await?;
+    publish_video(directory, "highlight", 2, 4 * CLIP_BYTES).await?;
     wait_for_posters(&browser, 3).await?;
 
     // No cache holds the highlight, and the origin can serve only the low rendition in time.
@@ -215,7 +215,7 @@ async fn feed_plays_without_a_stall() -> Result<()> {
     let cell = Cell { clip_bytes: CLIP_BYTES, stored_share: 0.3, video_count, load_clip_count: 12, backlog_s: 20.0 };
     let cluster = cell.start_cluster().await?;
     for index in 0..video_count {
-        publish_video(cluster.get_directory(), &format!("video-{index}"), index).await?;
+        publish_video(cluster.get_directory(), &format!("video-{index}"), index, CLIP_BYTES).await?;
     }
     std::fs::create_dir(cluster.get_directory().join("clips"))?;
     let (mut peers, phones) = cell.place_clips(&cluster, 1).await?;
