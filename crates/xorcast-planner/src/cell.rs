@@ -31,6 +31,8 @@ pub struct Cell {
     pub search_effort: f64,
     /// How scarce airtime is, from 0 to 1: the share of typical requests that the price refuses.
     pub refused_share: f64,
+    /// The deadline of the last request that was worth its airtime, and that the origin's reserves could not cover.
+    pub reserve_short_until: Timestamp,
     pub envelope: Envelope,
     pub phones: PhoneTable,
     pub clips: Slab<Clip>,
@@ -55,6 +57,7 @@ impl Cell {
             tuning,
             search_effort: 1.0,
             refused_share: 0.0,
+            reserve_short_until: Timestamp::default(),
             envelope: Envelope::new(parameters, has_bus),
             phones: PhoneTable::default(),
             clips: Slab::new(),

@@ -83,10 +83,12 @@ impl Weights {
     pub fn new(cell: &Cell, demands: &[Demand], unplanned_counts: &[f64], backlog_share: f64) -> Self {
         let slot_count = cell.queue.iter().max().map_or(0, |slot| slot + 1);
         let is_loaded = backlog_share > PACING_BACKLOG_SHARE;
+        // A request that waits holds its reserves at the origin for longer.
+        let may_wait = !is_loaded && cell.tuning.is_paced && cell.refreshed_at >= cell.reserve_short_until;
         let expects_partners = |demand: &Demand| {
             let clip = &cell.clips[cell.requests[demand.request].clip];
             let partner_count = (cell.requests.len() - clip.requesters.len()) as f64;
-            !is_loaded && cell.tuning.is_paced && estimate_price(cell, clip, partner_count) < MAX_WAITING_PRICE
+            may_wait && estimate_price(cell, clip, partner_count) < MAX_WAITING_PRICE
         };
         let mut weights = Self {
             paces: vec![Pace::default(); slot_count * MAX_SEGMENTS],
