@@ -1,6 +1,7 @@
-//! The bodies of `GET /v1/demand` and `GET /v1/matches`.
+//! The bodies of `/v1/demand`, `/v1/matches` and `/v1/cell-forecasts`.
 
 use serde::{Deserialize, Serialize};
+use xorcast_proto::CellId;
 
 /// Phones in one match. Each counts once, under its best outcome, so the last three add up to the first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +25,21 @@ pub struct ClipDemand {
     pub forecast_weight: f64,
     /// The share of the next requests that the planners expect: the forecast, corrected during a match.
     pub expected_share: f64,
+    /// Divides `requested_count` by the cell of each viewer's first request, in ascending order of cells.
+    #[serde(default)]
+    pub cell_counts: Vec<(CellId, u64)>,
+}
+
+/// Limit on the different forecasts of cells, each of which needs an allocation of its own.
+pub const MAX_CELL_FORECAST_COUNT: usize = 16;
+
+/// Replaces a clip's weight in one cell. It has the scale of the venue's weights, which the cell's other clips keep.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CellForecast {
+    pub cell: CellId,
+    pub clip_id: String,
+    pub forecast_weight: f64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -45,6 +45,8 @@ pub enum Command {
     },
     /// Changes all weights or none. A clip that has been taken down has its weight when it is published again.
     SetForecast(Vec<Forecast>),
+    /// Replaces the weights of all cells, or none.
+    SetCellForecasts(Vec<xorcast_api::CellForecast>),
     /// Replaces the seat-to-cell map.
     ImportSeats(Vec<(String, CellId)>),
     /// Revokes a token and the staff tokens that descend from it, but none of `kept_token_ids` or their descendants.
@@ -196,6 +198,11 @@ pub struct AllocationUpdate {
     pub(crate) catalog_revision: u64,
     /// It was computed during a live match, with the learned demand.
     pub(crate) is_top_up: bool,
+    /// The viewers from whom a top-up has learned that demand.
+    #[serde(default)]
+    pub(crate) viewer_count: u64,
+    #[serde(default)]
+    pub(crate) cells: crate::state::CellAllocations,
 }
 
 /// The default, revision 0, stands for the file with which every node starts.
@@ -267,6 +274,10 @@ pub enum CommandError {
     PostersTooLarge(usize),
     #[error("the catalog would have {0} clips; the limit is {MAX_CLIP_COUNT}")]
     CatalogFull(usize),
+    #[error("the cells have {0} different forecasts; the limit is {limit}", limit = xorcast_api::MAX_CELL_FORECAST_COUNT)]
+    TooManyCellForecasts(usize),
+    #[error("clip {clip_id:?} has two different weights in cell {cell}")]
+    ConflictingCellWeights { clip_id: String, cell: CellId },
     #[error("seat {seat:?} is in both cell {first_cell} and cell {second_cell}")]
     ConflictingSeat { seat: String, first_cell: CellId, second_cell: CellId },
     #[error("report {sequence} is older than the phone's recorded report {recorded_sequence}")]

@@ -29,5 +29,7 @@ pub use session::*;
 pub use session_activity::*;
 pub use state::*;
 pub use stored_encoding::{StoredValueError, decode_stored, encode_stored};
-pub use xorcast_api::{ClipDetails, Forecast, LowRendition, ORIGIN_REPORT_INTERVAL, OriginReport, Phase, Publication};
+pub use xorcast_api::{
+    CellForecast, ClipDetails, Forecast, LowRendition, ORIGIN_REPORT_INTERVAL, OriginReport, Phase, Publication,
+};
 pub use xorcast_proto::{MAX_CLIP_COUNT, list_successors};

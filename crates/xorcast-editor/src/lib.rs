@@ -38,5 +38,5 @@ pub use publication::PublicationEvent;
 pub use remote_source::{LocalCopies, STANDARD_INPUT};
 pub use selection::{NewClips, Selection, select_new_clips, select_new_clips_with_known_ids, select_stored_clips};
 pub use subtitles::SubtitleFile;
-pub use table::read_forecast;
+pub use table::{read_forecast, read_forecasts};
 pub use validation::list_similar_id_warnings;

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use xorcast_api::{Clip, Forecast};
+use xorcast_api::{CellForecast, Clip, Forecast};
 use xorcast_csv::{CsvError, CsvReader, Row, unescape_text};
-use xorcast_proto::{validate_title, validate_weight};
+use xorcast_proto::{CellId, validate_title, validate_weight};
 
 use crate::catalog_index::CatalogIndex;
 use crate::draft::parse_duration;
@@ -44,6 +44,9 @@ pub(crate) fn read_drafts(
 ) -> Result<Vec<Draft>, EditorError> {
     let mut has_value_column = false;
     let drafts = read_table(path, &["clip_id"], VALUE_COLUMNS, catalog, known_ids, |row| {
+        if !row.get_text("cell").is_empty() {
+            return Err(row.make_error("only `xorcast clip forecast` reads the weights of a cell"));
+        }
         has_value_column = VALUE_COLUMNS.iter().any(|column| row.has_column(column));
         let parse_path = |column| Ok(row.parse_field::<Option<String>>(column)?.map(|name| resolve_path(path, &name)));
         // A spreadsheet wraps a long title with line breaks.
@@ -80,22 +83,40 @@ pub(crate) fn read_drafts(
             ..Draft::default()
         })
     })?;
+    let drafts = drafts.into_iter().map(|(_, draft)| draft).collect();
     if has_value_column { Ok(drafts) } else { Err(EditorError::NoValueColumn(path.to_owned())) }
 }
 
-/// Reads the columns `clip_id` and `forecast_weight`. The result has the IDs as `catalog` spells them.
-/// `known_ids` includes the taken-down clips.
+/// Reads the columns `clip_id` and `forecast_weight` of the rows without a `cell`. The result has the IDs as `catalog`
+/// spells them. `known_ids` includes the taken-down clips.
 pub fn read_forecast(path: &Path, catalog: &[Clip], known_ids: &[String]) -> Result<Vec<Forecast>, EditorError> {
-    let parse_row = |row: &Row| Ok(Draft { forecast_weight: Some(parse_weight(row)?), ..Draft::default() });
-    let build_forecast = |Draft { clip_id, forecast_weight, .. }| Forecast {
-        clip_id,
-        forecast_weight: forecast_weight.unwrap_or_default(),
-    };
-    let drafts = read_table(path, &["clip_id", "forecast_weight"], &[], catalog, known_ids, parse_row)?;
-    Ok(drafts.into_iter().map(build_forecast).collect())
+    Ok(read_forecasts(path, catalog, known_ids)?.0)
 }
 
-/// Adds the ID, as `catalog` spells it if it has the clip, to each result of `parse_row`. A row may repeat an earlier one.
+/// Like [`read_forecast`], but also returns the rows that name a cell, if the file has the column `cell`.
+pub fn read_forecasts(
+    path: &Path,
+    catalog: &[Clip],
+    known_ids: &[String],
+) -> Result<(Vec<Forecast>, Option<Vec<CellForecast>>), EditorError> {
+    let mut has_cell_column = false;
+    let drafts = read_table(path, &["clip_id", "forecast_weight"], &[], catalog, known_ids, |row| {
+        has_cell_column = row.has_column("cell");
+        Ok(Draft { forecast_weight: Some(parse_weight(row)?), ..Draft::default() })
+    })?;
+    let (mut forecast, mut cell_forecasts) = (Vec::new(), Vec::new());
+    for (cell, Draft { clip_id, forecast_weight, .. }) in drafts {
+        let forecast_weight = forecast_weight.unwrap_or_default();
+        match cell {
+            Some(cell) => cell_forecasts.push(CellForecast { cell, clip_id, forecast_weight }),
+            None => forecast.push(Forecast { clip_id, forecast_weight }),
+        }
+    }
+    Ok((forecast, has_cell_column.then_some(cell_forecasts)))
+}
+
+/// Adds the row's cell and its ID, as `catalog` spells it if it has the clip, to each result of `parse_row`. A row may
+/// repeat an earlier one.
 fn read_table(
     path: &Path,
     required_columns: &[&str],
@@ -103,7 +124,7 @@ fn read_table(
     catalog: &[Clip],
     known_ids: &[String],
     mut parse_row: impl FnMut(&Row) -> Result<Draft, CsvError>,
-) -> Result<Vec<Draft>, EditorError> {
+) -> Result<Vec<(Option<CellId>, Draft)>, EditorError> {
     let mut drafts = BTreeMap::new();
     let clip_ids = catalog.iter().map(|clip| &clip.clip_id).chain(known_ids).map(String::as_str);
     let indexes = CatalogIndex::new(catalog, known_ids);
@@ -123,7 +144,11 @@ fn read_table(
             }
         };
         let draft = Draft { clip_id, ..parse_row(row)? };
-        match drafts.insert(draft.clip_id.clone(), draft.clone()).filter(|earlier| *earlier != draft) {
+        let cell = row.parse_field::<Option<u32>>("cell")?.map(CellId);
+        match drafts
+            .insert((cell, draft.clip_id.clone()), (cell, draft.clone()))
+            .filter(|(_, earlier)| *earlier != draft)
+        {
             Some(_) => Err(row.make_error(format!("an earlier row gives clip {:?} other values", draft.clip_id))),
             None => Ok(()),
         }
@@ -203,6 +228,26 @@ mod tests {
             assert!(read_column(name).unwrap_err().contains(&format!("rename it to {expected}")), "{name}");
         }
         assert_eq!([read_column("recorded_at"), read_column("title2")], [Ok(None), Ok(None)]);
+    }
+
+    #[test]
+    fn rows_with_a_cell_are_that_cell_s_forecast_and_no_publication() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let read_text = |text: &str| {
+            std::fs::write(&file, text).unwrap();
+            read_forecasts(file.path(), &[], &[]).map_err(|error| error.to_string())
+        };
+        assert_eq!(read_text("clip_id,forecast_weight\na,1\n").unwrap().1, None);
+        assert_eq!(read_text("clip_id,forecast_weight,cell\na,1,\n").unwrap().1, Some(Vec::new()));
+        for (rows, cause) in [("a,1,3\na,2,3", "other values"), ("a,1,north", "north")] {
+            let error = read_text(&format!("clip_id,forecast_weight,cell\n{rows}\n")).unwrap_err();
+            assert!(error.contains(cause), "{error}");
+        }
+        let (forecast, cell_forecasts) = read_text("Cell;Clip_ID;forecast_weight\r\n3;a;2,5\r\n;a;1\r\n").unwrap();
+        assert_eq!(forecast, [Forecast { clip_id: "a".to_owned(), forecast_weight: 1.0 }]);
+        let expected = CellForecast { cell: CellId(3), clip_id: "a".to_owned(), forecast_weight: 2.5 };
+        assert_eq!(cell_forecasts, Some(vec![expected]));
+        assert!(read_drafts(file.path(), &[], &[], None).unwrap_err().to_string().contains("xorcast clip forecast"));
     }
 
     #[test]

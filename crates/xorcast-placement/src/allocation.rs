@@ -55,6 +55,9 @@ pub struct Allocation {
     /// Millionths of a clip that a typical phone stores if the forecast sharers can just rebuild it.
     #[serde(default)]
     pub rebuild_millionths: u32,
+    /// Whether it follows the demand of a live match, so that phones replace pieces of older clips for it.
+    #[serde(default)]
+    pub is_learned: bool,
 }
 
 /// Returns the allocation of `parameters.scheme` for `clips`.
@@ -85,12 +88,12 @@ pub fn allocate_top_up(
     build_allocation(parameters, clips, &constraints, prefers_whole_clips)
 }
 
-fn create_constraints(frozen_layouts: &[Layout]) -> Constraints {
+pub(crate) fn create_constraints(frozen_layouts: &[Layout]) -> Constraints {
     let frozen_layouts = frozen_layouts.iter().map(|&layout| (layout.content, layout)).collect();
     Constraints { frozen_layouts, ..Constraints::default() }
 }
 
-fn build_allocation(
+pub(crate) fn build_allocation(
     parameters: &VenueParameters,
     clips: &[ClipForecast],
     constraints: &Constraints,
@@ -110,5 +113,6 @@ fn build_allocation(
         prefers_whole_clips,
         clips: [originals, low_renditions].concat(),
         rebuild_millionths: (rebuild_fraction.min(1.0) * 1e6) as u32,
+        is_learned: false,
     }
 }

@@ -20,6 +20,10 @@ const TYPICAL_SCALE: u64 = (1_u64 << FRACTION_BITS).div_ceil(MILLIPIECES_PER_PIE
 /// The product of this scale and any `millipiece_count` fits `u64`.
 const MAX_SCALE: u64 = 1 << 31;
 
+/// In a learned allocation, a phone with less than this percentage of a clip's assigned pieces completes the clip. A
+/// broadcast of a few pieces per phone takes nearly as much airtime as one of many.
+const MIN_LEARNED_PERCENT: u32 = 50;
+
 /// Returns the quota that `entries` use, all overhead included.
 pub fn count_cache_bytes(piece_bytes: u64, entries: &[AssignmentEntry]) -> u64 {
     CACHE_OVERHEAD_BYTES + entries.iter().map(|entry| count_entry_bytes(piece_bytes, entry.piece_count)).sum::<u64>()
@@ -78,11 +82,14 @@ impl Allocation {
             })
             .collect();
         order.sort_unstable();
+        let min_percent = if self.is_learned { MIN_LEARNED_PERCENT } else { 0 };
         let build_entry = |(_, index): (u128, usize)| AssignmentEntry {
             layout: self.clips[index].layout,
             encoding_hash: self.clips[index].encoding_hash,
             piece_count: piece_counts[index],
-            min_piece_count: self.count_min_pieces(&self.clips[index], role, quota_bytes).min(piece_counts[index]),
+            min_piece_count: self
+                .count_min_pieces(&self.clips[index], role, quota_bytes)
+                .clamp(piece_counts[index] * min_percent / 100, piece_counts[index]),
         };
         order.into_iter().map(build_entry).collect()
     }

@@ -9,6 +9,7 @@
 
 mod allocation;
 mod assignment;
+mod cell_allocation;
 mod complete;
 mod coverage;
 mod low_rendition;
@@ -22,6 +23,7 @@ mod storage;
 
 pub use allocation::*;
 pub use assignment::*;
+pub use cell_allocation::CellAllocation;
 pub use complete::*;
 pub use coverage::*;
 pub use minimums::{MAX_TOP_UP_EXPANSION, TOP_UP_DURATION_S};

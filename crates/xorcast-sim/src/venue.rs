@@ -8,7 +8,7 @@ use std::time::Duration;
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use xorcast_coding::format_hash;
-use xorcast_control::{ClipDetails, Command, LowRendition, Phase, Publication, Response};
+use xorcast_control::{CellForecast, ClipDetails, Command, LowRendition, Phase, Publication, Response};
 use xorcast_proto::{CellId, ContentId, PhoneId, Timestamp};
 use xorcast_workload::{
     EventKind, FrameRecord, OrderRecord, OriginRecord, PlacementAckRecord, PlacementStateRecord, PlaybackRecord,
@@ -128,6 +128,10 @@ impl<'a> Venue<'a> {
 
     fn place_clips(&mut self) -> Result<(), SimulationError> {
         let (context, phones) = (self.context, &self.context.workload.phones);
+        let forecasts = context.workload.cell_forecasts.iter().cloned();
+        let forecasts =
+            forecasts.map(|(cell, clip_id, forecast_weight)| CellForecast { cell, clip_id, forecast_weight });
+        self.apply_command(&Command::SetCellForecasts(forecasts.collect()))?;
         let command = self.coordinator.view.state.compute_allocation(&context.parameters);
         self.apply_command(&command)?;
         for phone in phones {

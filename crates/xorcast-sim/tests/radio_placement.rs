@@ -316,3 +316,38 @@ fn new_planner_does_not_fetch_a_highlight_again() {
         results.assert_full_caches(0..120);
     }
 }
+
+#[test]
+fn first_half_demand_replaces_pieces_for_a_clip_that_the_forecast_has_missed() {
+    let measure_cached_share = |first_half_requests| {
+        let options = GeneratorOptions {
+            cell_size: 120,
+            clip_count: 100,
+            zipf_exponent: 1.2,
+            min_clip_mb: 5.0,
+            max_clip_mb: 5.0,
+            storage_mb: 40.0,
+            bus_mbit_s: 400.0,
+            burst_s: 2.0,
+            refusal_share: 0.0,
+            first_half_s: 400.0,
+            first_half_requests,
+            ..GeneratorOptions::from_preset(Preset::Demo)
+        };
+        let mut workload = generate_workload(&options).unwrap();
+        let is_less_popular =
+            |left: &&mut Clip, right: &&mut Clip| left.forecast_weight.total_cmp(&right.forecast_weight);
+        let top_clip = workload.clips.iter_mut().max_by(is_less_popular).unwrap();
+        top_clip.forecast_weight /= 300.0;
+        let (clip_id, scaled_bytes) = (top_clip.id.clone(), top_clip.size_bytes as f64 / 20.0);
+        let burst_index = workload.list_requests().take_while(|&(time_s, ..)| time_s < 0.0).count();
+        let results = run_workload(workload, Scheme::Coded, 20);
+        let requests = results.requests[burst_index..]
+            .iter()
+            .filter(|request| request.clip_id == clip_id && request.hash.is_some());
+        requests.map(|request| request.cache_bytes.unwrap_or(0) as f64 / scaled_bytes).fold(f64::INFINITY, f64::min)
+    };
+    // A phone that has requested the clip before can have all of it, so the least share counts.
+    let (forecast_share, learned_share) = rayon::join(|| measure_cached_share(0.0), || measure_cached_share(20.0));
+    assert!(learned_share.is_finite() && learned_share > 3.0 * forecast_share, "{forecast_share}, {learned_share}");
+}

@@ -18,6 +18,8 @@ const MAX_SCALE: f64 = 5000.0;
 pub struct Workload {
     pub scenario: Scenario,
     pub clips: Vec<Clip>,
+    /// A cell, the ID of a clip that is published before placement, and the clip's forecast weight in that cell.
+    pub cell_forecasts: Vec<(CellId, String, f64)>,
     pub phones: Vec<Phone>,
     pub phone_labels: PhoneLabels,
     /// Sorted by time.

@@ -116,6 +116,15 @@ impl ApiClient {
         Ok(self.send_with_failover(Method::PATCH, "/v1/forecast", add_body).await?.json().await?)
     }
 
+    /// Replaces the weights of all cells. An empty list leaves every cell with the venue's forecast.
+    pub async fn set_cell_forecasts(&self, forecasts: &[crate::CellForecast]) -> Result<(), ApiError> {
+        self.send_json(Method::PUT, "/v1/cell-forecasts", &forecasts).await
+    }
+
+    pub async fn list_cell_forecasts(&self) -> Result<Vec<crate::CellForecast>, ApiError> {
+        self.get_json("/v1/cell-forecasts").await
+    }
+
     /// Lists the viewers of each clip in one match.
     pub async fn list_demand(&self, query: crate::DemandQuery) -> Result<Vec<crate::ClipDemand>, ApiError> {
         let selection = query.match_number.map(|number| format!("&match={number}")).unwrap_or_default();

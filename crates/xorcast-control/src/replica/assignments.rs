@@ -36,8 +36,8 @@ pub(super) struct AssignmentService {
     pass: NotificationPass,
     /// Committed enrolments that the local state has not applied yet.
     unapplied_enrolments: BTreeMap<PhoneId, Enrolment>,
-    /// The answers to `RefreshAssignment` by role and quota. Every cell has the same roles.
-    short_assignments: FxHashMap<(Role, u64), Assignment>,
+    /// The answers to `RefreshAssignment` by allocation, role and quota. Every cell has the same roles.
+    short_assignments: FxHashMap<(Option<usize>, Role, u64), Assignment>,
     /// The revisions of the allocation and of the listing from which they were built.
     short_assignment_revisions: Option<(u64, ListingRevision)>,
 }
@@ -91,7 +91,7 @@ impl AssignmentService {
         config: &ControlConfig,
         state: &VenueState,
         phone: PhoneId,
-        Enrolment { quota_bytes, options, .. }: Enrolment,
+        Enrolment { ticket_cell, quota_bytes, options }: Enrolment,
     ) -> Option<Output> {
         if !state.is_match_in_progress() {
             return Some(build_answer(now, config, state, phone, options, state.get_assignment(phone)?));
@@ -103,14 +103,15 @@ impl AssignmentService {
             self.short_assignments.clear();
         }
         let (role, report_sequence) = state.get_enrolment(phone)?;
-        let assignment = match self.short_assignments.entry((role, quota_bytes)) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => {
-                let mut assignment = state.get_assignment(phone)?;
-                assignment.omit_old_entries();
-                entry.insert(assignment)
-            }
-        };
+        let assignment =
+            match self.short_assignments.entry((state.find_allocation_index(ticket_cell), role, quota_bytes)) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => {
+                    let mut assignment = state.get_assignment(phone)?;
+                    assignment.omit_old_entries();
+                    entry.insert(assignment)
+                }
+            };
         Some(build_answer(now, config, state, phone, options, Assignment { report_sequence, ..assignment.clone() }))
     }
 

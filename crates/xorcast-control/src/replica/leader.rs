@@ -30,6 +30,8 @@ pub(super) struct LeaderDuties {
     next_optimization_at: Timestamp,
     /// The time at which a burst no longer defers the outdated allocation.
     deferral_ends_at: Option<Timestamp>,
+    /// New demand alone causes no allocation before this time, because a burst can continue after a pause.
+    next_learning_at: Timestamp,
 }
 
 impl LeaderDuties {
@@ -68,9 +70,12 @@ impl LeaderDuties {
         if state.get_earliest_deadline().is_some_and(|deadline| now - deadline > 2 * REQUEST_RETENTION) {
             proposals.propose_command(Command::ExpireRequests { deadline_before: now - REQUEST_RETENTION }, outputs);
         }
-        let is_outdated = state.needs_allocation();
         // Requests can continue beyond the forecast burst without limit.
         let burst_end = now + Duration::from_secs_f64(parameters.forecast_burst_s);
+        if state.is_in_burst() {
+            self.next_learning_at = burst_end;
+        }
+        let is_outdated = state.needs_allocation() || (now >= self.next_learning_at && state.has_unlearned_demand());
         self.deferral_ends_at = is_outdated.then(|| self.deferral_ends_at.unwrap_or(burst_end));
         let is_deferred = (state.is_in_burst() && self.deferral_ends_at.is_some_and(|time| now < time))
             || state.has_unallocated_retired_request();

@@ -7,15 +7,17 @@ use serde::{Deserialize, Serialize};
 use xorcast_placement::{
     Allocation, ClipAllocation, ClipForecast, allocate_storage, allocate_top_up, list_obsolete_layouts,
 };
-use xorcast_planner::PlacementView;
 use xorcast_proto::{ContentId, Layout, VenueParameters};
 
 use super::VenueState;
 use super::catalog::VersionEntry;
+use super::cell_allocations::CellJob;
 use crate::{AllocationUpdate, Command, CommandError, Phase};
 
 /// A live venue is in a burst while it has more than one open request per this many phones.
 const BURST_PHONES_PER_REQUEST: usize = 200;
+/// From this many viewers of a match on, phones replace pieces for the learned demand (journal/first-half.md).
+const MIN_LEARNING_VIEWER_COUNT: u64 = 1000;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct CommittedAllocation {
@@ -38,6 +40,9 @@ pub struct AllocationJob {
     clips: Vec<ClipForecast>,
     /// For a top-up, the versions from before the match with the editors' forecast.
     prematch_clips: Option<Vec<ClipForecast>>,
+    viewer_count: u64,
+    cells: CellJob,
+    first_live_content: ContentId,
     frozen_layouts: Vec<Layout>,
     /// Phones have the time to replace their pieces of a version.
     can_renew_contents: bool,
@@ -69,8 +74,12 @@ impl AllocationJob {
             Some(prematch_clips) => allocate_top_up(&parameters, &clips, prematch_clips, &frozen_layouts),
             None => allocate_storage(&parameters, &clips, &frozen_layouts),
         };
+        let (viewer_count, is_top_up) = (self.viewer_count, prematch_clips.is_some());
+        allocation.is_learned = viewer_count >= MIN_LEARNING_VIEWER_COUNT;
+        let cells =
+            self.cells.compute_allocations(&parameters, &allocation, is_top_up.then_some(self.first_live_content));
         allocation.clips.extend(self.retired_clips);
-        Box::new(AllocationUpdate { allocation, base_revision, catalog_revision, is_top_up: prematch_clips.is_some() })
+        Box::new(AllocationUpdate { allocation, base_revision, catalog_revision, is_top_up, viewer_count, cells })
     }
 }
 
@@ -87,6 +96,12 @@ impl VenueState {
     pub fn is_allocation_current(&self) -> bool {
         let update = &self.allocation.update;
         update.catalog_revision == self.catalog.revision && !(update.is_top_up && self.phase == Phase::Placement)
+    }
+
+    /// Returns whether the live match has twice the viewers from whom the allocation has learned, and enough of them.
+    pub(crate) fn has_unlearned_demand(&self) -> bool {
+        let min_count = MIN_LEARNING_VIEWER_COUNT.max(2 * self.allocation.update.viewer_count);
+        self.phase == Phase::Live && self.totals.demand.count_viewers() >= min_count
     }
 
     /// Runs the optimizer at once, for a driver that prepares a state without running a [`crate::Replica`].
@@ -139,11 +154,20 @@ impl VenueState {
         let mut clips: Vec<_> =
             self.catalog.versions.iter().filter(|(_, entry)| !entry.is_retired).map(build_forecast).collect();
         clips.sort_unstable_by_key(|clip| clip.content);
+        let mut cells = self.create_cell_job(parameters.cell_count, &clips);
+        cells.average_forecasts(&mut clips);
         let is_top_up = self.phase == Phase::Live && self.allocation.revision > 0;
         let prematch_clips =
             is_top_up.then(|| clips[..clips.partition_point(|clip| clip.content < self.first_live_content)].to_vec());
         if is_top_up {
-            clips.iter_mut().for_each(|clip| clip.forecast_weight = self.get_forecast_share(clip.content));
+            for (index, clip) in clips.iter_mut().enumerate() {
+                let (clip_id, mean_share) = (&self.catalog.versions[&clip.content].clip_id, clip.forecast_weight);
+                clip.forecast_weight = match self.catalog.sections.is_empty() {
+                    true => self.estimate_demand_share(clip_id),
+                    false => self.totals.demand.estimate_share(clip_id, mean_share),
+                };
+                cells.correct_shares(index, mean_share, clip.forecast_weight);
+            }
         }
         let layouts = self.get_allocation().clips.iter().map(|clip| clip.layout);
         let is_retired = |content: &ContentId| self.catalog.versions.get(content).is_some_and(|entry| entry.is_retired);
@@ -154,6 +178,9 @@ impl VenueState {
             parameters: parameters.clone(),
             clips,
             prematch_clips,
+            cells,
+            first_live_content: self.first_live_content,
+            viewer_count: if is_top_up { self.totals.demand.count_viewers() } else { 0 },
             frozen_layouts: layouts.filter(|layout| self.is_layout_frozen(layout.content)).collect(),
             can_renew_contents: self.phase == Phase::Placement,
             retired_clips: retired_clips.map(|&clip| ClipAllocation { millipiece_count: 0, ..clip }).collect(),

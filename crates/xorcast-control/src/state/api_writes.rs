@@ -223,6 +223,7 @@ fn can_undo_later_writes(command: &Command) -> bool {
             | Publish(_)
             | UpdateClips(_)
             | SetForecast(_)
+            | SetCellForecasts(_)
             | TakeDown { .. }
             | SetConfig { .. }
     )

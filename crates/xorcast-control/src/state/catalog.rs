@@ -71,6 +71,8 @@ pub(super) struct Catalog {
     pub(super) revision: u64,
     /// Over the current originals.
     pub(super) weight_sum: f64,
+    #[serde(default)]
+    pub(super) sections: Vec<super::cell_forecasts::Section>,
 }
 
 impl super::VenueState {
@@ -276,7 +278,7 @@ impl Catalog {
         self.clips.get_mut(clip_id).expect("the caller has checked or created the clip")
     }
 
-    fn require_clips<'a>(&self, clip_ids: impl Iterator<Item = &'a String>) -> Result<(), CommandError> {
+    pub(super) fn require_clips<'a>(&self, clip_ids: impl Iterator<Item = &'a String>) -> Result<(), CommandError> {
         let unknown_ids: Vec<_> = clip_ids.filter(|clip_id| self.get_current(clip_id).is_none()).cloned().collect();
         if unknown_ids.is_empty() { Ok(()) } else { Err(CommandError::UnknownClips(unknown_ids)) }
     }

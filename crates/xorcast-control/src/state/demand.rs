@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use xorcast_api::ViewerCounts;
-use xorcast_proto::{ContentId, RefusalReason, Rendition, RequestStage, Timestamp};
+use xorcast_proto::{CellId, ContentId, RefusalReason, Rendition, RequestStage, Timestamp};
 
 use super::VenueState;
 use super::catalog::Catalog;
@@ -64,6 +64,9 @@ impl Tally {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct ClipEntry {
     counts: ViewerCounts,
+    /// The viewers by the cell of their first request.
+    #[serde(default)]
+    cell_counts: BTreeMap<CellId, u64>,
     tally: Tally,
     /// For a clip that was first published during the match, the venue's tally at that time.
     publication_tally: Option<Tally>,
@@ -93,7 +96,14 @@ pub(super) struct Demand {
 }
 
 impl Demand {
-    pub(super) fn record_stage(&mut self, now: Timestamp, viewer_tag: u64, clip_id: &str, stage: RequestStage) {
+    pub(super) fn record_stage(
+        &mut self,
+        now: Timestamp,
+        viewer_tag: u64,
+        clip_id: &str,
+        cell: CellId,
+        stage: RequestStage,
+    ) {
         let outcome = match stage {
             RequestStage::Accepted(Rendition::Original) => ViewerOutcome::Original,
             RequestStage::Accepted(Rendition::Low) => ViewerOutcome::Low,
@@ -113,10 +123,15 @@ impl Demand {
             *counts[previous as usize] = counts[previous as usize].saturating_sub(1);
         } else {
             *requested_count += 1;
+            *clip.cell_counts.entry(cell).or_default() += 1;
             clip.tally.add_viewer();
             self.tally.add_viewer();
             self.last_viewer_at = Some(now);
         }
+    }
+
+    pub(super) fn count_viewers(&self) -> u64 {
+        self.tally.total_count
     }
 
     /// The proposers' clocks can differ, so a time of the preceding period changes nothing. An even earlier one shows
@@ -152,6 +167,7 @@ impl Demand {
         // A viewer can be reported after the clip's takedown.
         let build_record = |clip: &ClipEntry| ClipRecord {
             counts: clip.counts,
+            cell_counts: clip.cell_counts.clone().into_iter().collect(),
             sample_count: clip.count_samples(self.tally).max(clip.counts.requested_count),
         };
         let clips = self.clips.iter().map(|(clip_id, clip)| (clip_id.clone(), build_record(clip))).collect();

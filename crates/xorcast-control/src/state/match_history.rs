@@ -5,16 +5,21 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use xorcast_api::{ClipDemand, DemandQuery, MatchSummary, ViewerCounts};
-use xorcast_proto::Timestamp;
+use xorcast_proto::{CellId, Timestamp};
 
 use super::VenueState;
 use crate::Phase;
 
 /// The oldest matches are dropped while the history has more clip records than this.
 const MAX_RECORD_COUNT: usize = 200_000;
+/// The matches that keep their viewers by cell, of which a match has about as many entries as viewers.
+const CELL_COUNT_MATCHES: usize = 2;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct ClipRecord {
+    /// Empty in all but the last [`CELL_COUNT_MATCHES`] matches.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(super) cell_counts: Vec<(CellId, u64)>,
     pub(super) counts: ViewerCounts,
     /// See [`ClipDemand::sample_count`].
     pub(super) sample_count: u64,
@@ -46,6 +51,9 @@ impl MatchHistory {
     pub(super) fn add_match(&mut self, record: MatchRecord) {
         if record.count_viewers() > 0 {
             self.0.push_back(Arc::new(record));
+            if let Some(older) = self.0.iter_mut().nth_back(CELL_COUNT_MATCHES) {
+                Arc::make_mut(older).clips.values_mut().for_each(|clip| clip.cell_counts = Vec::new());
+            }
         }
         while self.0.len() > 1 && self.0.iter().map(|record| record.clips.len()).sum::<usize>() > MAX_RECORD_COUNT {
             self.0.pop_front();
@@ -80,7 +88,7 @@ impl VenueState {
         };
         clips.retain(|clip_id, clip| clip.counts.requested_count > 0 || self.catalog.get_current(clip_id).is_some());
         self.catalog.list_current().for_each(|entry| _ = clips.entry(entry.clip_id.clone()).or_default());
-        let describe_clip = |(clip_id, ClipRecord { counts, sample_count }): (String, _)| {
+        let describe_clip = |(clip_id, ClipRecord { counts, sample_count, cell_counts }): (String, _)| {
             let entry = self.catalog.get_current(&clip_id);
             ClipDemand {
                 is_published: entry.is_some(),
@@ -89,6 +97,7 @@ impl VenueState {
                 clip_id,
                 counts,
                 sample_count,
+                cell_counts,
             }
         };
         let mut clips: Vec<_> = clips.into_iter().map(describe_clip).collect();

@@ -8,6 +8,8 @@ mod api_writes;
 mod attendance;
 mod availability;
 mod catalog;
+mod cell_allocations;
+mod cell_forecasts;
 mod clock_steps;
 mod configuration;
 mod demand;
@@ -39,6 +41,7 @@ use api_writes::AppliedWrites;
 pub use api_writes::{WriteConditions, WriteId};
 use attendance::Attendance;
 use catalog::{Catalog, validate_catalog_command};
+pub(crate) use cell_allocations::CellAllocations;
 use expired_requests::ExpiredRequest;
 use issued_tokens::IssuedTokens;
 pub use legacy::LegacyState;
@@ -189,6 +192,7 @@ impl VenueState {
             Command::TakeDown { ref clip_ids } => self.catalog.take_down_clips(clip_ids)?,
             Command::ApplyClipTimes { now } => self.apply_clip_times(now)?,
             Command::SetForecast(ref forecasts) => self.catalog.set_forecast(forecasts)?,
+            Command::SetCellForecasts(ref forecasts) => self.catalog.set_cell_forecasts(forecasts)?,
             Command::ImportSeats(ref seats) => self.seats = build_seat_map(seats)?,
             Command::RevokeToken { token_id, ref kept_token_ids, keeps_phone_tokens } => {
                 return Ok(Response::Revoked(self.revoke_token_tree(token_id, kept_token_ids, keeps_phone_tokens)));
@@ -419,6 +423,7 @@ impl PlacementView for VenueState {
 pub fn validate_command(command: &Command) -> Result<(), CommandError> {
     match command {
         Command::ImportSeats(seats) => build_seat_map(seats).map(drop),
+        Command::SetCellForecasts(forecasts) => cell_forecasts::group_forecasts(forecasts).map(drop),
         command => validate_catalog_command(command),
     }
 }

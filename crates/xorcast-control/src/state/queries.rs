@@ -8,7 +8,7 @@ use xorcast_placement::ClipAllocation;
 use xorcast_proto::{Assignment, AssignmentEntry, CellId, ContentId, Holding, PhoneId, Role};
 
 use super::VenueState;
-use super::phones::check_claimed_role;
+use super::phones::{PhoneEntry, check_claimed_role};
 use crate::{ClipVersion, Phase};
 
 impl VenueState {
@@ -119,7 +119,8 @@ impl VenueState {
         let entry = self.phones.entries.get(&phone)?;
         // During a burst, the allocation still has the retired versions.
         let retired_contents = self.list_retired_contents();
-        let mut entries = self.get_allocation().build_assignment(entry.role, entry.quota_bytes);
+        let allocation = self.select_allocation(self.find_allocation_index(entry.ticket_cell));
+        let mut entries = allocation.build_assignment(entry.role, entry.quota_bytes);
         entries.retain(|entry| {
             let index = retired_contents.partition_point(|range| range.end <= entry.layout.content);
             retired_contents.get(index).is_none_or(|range| !range.contains(&entry.layout.content))
@@ -219,15 +220,16 @@ impl VenueState {
             possibly_revoked_phone_count: self.count_possibly_revoked_phones(),
             ..PlacementProgress::default()
         };
-        let mut phones: Vec<_> =
-            self.list_expected_phones().map(|(phone, entry)| ((entry.role, entry.quota_bytes), phone)).collect();
+        let get_key =
+            |entry: &PhoneEntry| (self.find_allocation_index(entry.ticket_cell), entry.role, entry.quota_bytes);
+        let mut phones: Vec<_> = self.list_expected_phones().map(|(phone, entry)| (get_key(entry), phone)).collect();
         phones.sort_unstable();
         let count_pieces =
             |entries: &[AssignmentEntry]| entries.iter().map(|entry| u64::from(entry.piece_count)).sum::<u64>();
-        // Phones with the same role and quota have the same assignment.
+        // Phones with the same allocation, role and quota have the same assignment.
         for group in phones.chunk_by(|first, second| first.0 == second.0) {
-            let (role, quota_bytes) = group[0].0;
-            let assignment = self.get_allocation().build_assignment(role, quota_bytes);
+            let (index, role, quota_bytes) = group[0].0;
+            let assignment = self.select_allocation(index).build_assignment(role, quota_bytes);
             let assigned_count = count_pieces(&assignment);
             let (prematch_entries, other_entries): (Vec<_>, Vec<_>) = (assignment.into_iter())
                 .partition(|entry| self.is_match_in_progress() && entry.layout.content < self.first_live_content);

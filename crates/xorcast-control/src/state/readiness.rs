@@ -71,6 +71,10 @@ impl VenueState {
         clips.sort_by(|first, second| second.forecast_weight.total_cmp(&first.forecast_weight));
         // During a match, each clip's share is a separate estimate, so their sum is not 1.
         let total_share: f64 = clips.iter().map(|clip| self.get_forecast_share(clip.version.content)).sum();
+        let section_indexes = Vec::from_iter(cells.iter().map(|cell| self.catalog.find_section_index(cell.cell)));
+        let share_functions = Vec::from_iter(
+            (0..self.catalog.sections.len()).map(|index| self.catalog.create_share_function(Some(index))),
+        );
         for clip in &clips {
             let content = clip.version.content;
             let request_share = self.get_forecast_share(content) / total_share.max(f64::MIN_POSITIVE);
@@ -79,6 +83,7 @@ impl VenueState {
                 (count_holders(&layout, clip.slot, &phones_by_role, cells.len()), segments)
             });
             for (index, cell) in cells.iter_mut().enumerate() {
+                let request_share = section_indexes[index].map_or(request_share, |index| share_functions[index](clip));
                 let coverages = [&mut cell.at_forecast_refusals, &mut cell.at_tolerated_refusals];
                 for (coverage, refusal_share) in coverages.into_iter().zip(refusal_shares) {
                     if supplies.as_ref().is_some_and(|(supplies, segments)| {

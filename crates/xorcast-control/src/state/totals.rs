@@ -56,7 +56,7 @@ impl RequestTotals {
             self.current_match.by_cell.entry(cell).or_default().record_stage(stage);
             if let Some(clip_id) = clip_id {
                 self.current_match.by_clip.entry(clip_id.clone()).or_default().record_stage(stage);
-                self.demand.record_stage(now, viewer_tag, clip_id, stage);
+                self.demand.record_stage(now, viewer_tag, clip_id, cell, stage);
             }
         }
     }

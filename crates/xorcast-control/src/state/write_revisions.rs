@@ -29,6 +29,7 @@ enum Target {
     Config,
     /// Has an entry from a [`Command::ChangePhase`] from `placement` to `closed` until the next phase.
     ClosureOutsideMatch,
+    CellForecasts,
 }
 
 impl WriteRevisions {
@@ -51,6 +52,7 @@ impl WriteRevisions {
             Target::Phase | Target::ClosureOutsideMatch => "the phase".to_owned(),
             Target::Peering => "the peering switch".to_owned(),
             Target::TokenRenewal => "the tokens".to_owned(),
+            Target::CellForecasts => "the forecasts of the cells".to_owned(),
             Target::Seats => "the seat map".to_owned(),
             Target::Config => "the configuration".to_owned(),
             Target::Clip(clip_id) => format!("clip {clip_id:?}"),
@@ -83,6 +85,7 @@ fn list_targets(command: &Command) -> Vec<Target> {
         Command::SetPhase(_) | Command::ChangePhase(_) => vec![Target::Phase],
         Command::SetPeering(_) => vec![Target::Peering],
         Command::ResumeTokenRenewal => vec![Target::TokenRenewal],
+        Command::SetCellForecasts(_) => vec![Target::CellForecasts],
         Command::ImportSeats(_) => vec![Target::Seats],
         Command::SetConfig { .. } => vec![Target::Config],
         Command::Publish(clips) => clips.iter().map(|clip| create_clip_target(&clip.clip_id)).collect(),

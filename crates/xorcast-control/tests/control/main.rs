@@ -6,6 +6,7 @@ mod attendance;
 mod availability;
 mod batch_forecasts;
 mod catalog;
+mod cell_allocations;
 mod clock_steps;
 mod cluster;
 mod consent;

@@ -75,6 +75,10 @@ pub fn describe_command(command: &Command) -> Option<String> {
             format!("import {} seats with hash {}", seats.len(), xorcast_coding::format_hash(&hash))
         }
         Command::TakeDown { clip_ids } => format!("take down {clip_ids:?}"),
+        Command::SetCellForecasts(weights) => {
+            let hash = xorcast_coding::hash_bytes(&xorcast_proto::wire::encode_message(weights));
+            format!("set {} weights of cells with hash {}", weights.len(), xorcast_coding::format_hash(&hash))
+        }
         Command::SetForecast(clips) => join_items(
             "set the weight of",
             clips.iter().map(|clip| format!("{:?} to {}", clip.clip_id, clip.forecast_weight)).collect(),

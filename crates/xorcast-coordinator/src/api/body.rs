@@ -16,7 +16,8 @@ use xorcast_control::WriteId;
 use super::error::HttpError;
 
 /// The paths whose bodies grow with the catalog or the seat map, up to [`MAX_BODY_BYTES`].
-const BULK_PATHS: [&str; 5] = ["/v1/clips", "/v1/takedowns", "/v1/forecast", "/v1/seats", "/v1/manifests"];
+const BULK_PATHS: [&str; 6] =
+    ["/v1/clips", "/v1/takedowns", "/v1/forecast", "/v1/cell-forecasts", "/v1/seats", "/v1/manifests"];
 /// Limit on the other bodies. The largest is a configuration with 4,096 radios.
 const MAX_SMALL_BODY_BYTES: usize = 2 << 20;
 /// This much of each body needs no share of [`FREE_BODY_BYTES`], so bulk writes cannot keep out small ones.

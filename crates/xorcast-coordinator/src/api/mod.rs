@@ -81,6 +81,8 @@ fn build_router(context: Arc<Context>) -> Router {
         ("/v1/phones/{phone}", get(status::get_phone_placement), Operate, Linearizable),
         ("/v1/phase", put(operations::set_phase), Operate, Linearizable),
         ("/v1/peering", put(operations::set_peering), Operate, Linearizable),
+        ("/v1/cell-forecasts", get(requests::list_cell_forecasts), View, Linearizable),
+        ("/v1/cell-forecasts", put(requests::set_cell_forecasts), Edit, Linearizable),
         ("/v1/seats", get(operations::list_seats), View, Linearizable),
         ("/v1/seats", put(operations::import_seats), Operate, Linearizable),
         ("/v1/tokens", get(tokens::list_tokens), Operate, Linearizable),

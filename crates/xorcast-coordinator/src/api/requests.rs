@@ -1,13 +1,17 @@
-//! Handlers that return the committed statistics of requests.
+//! Handlers for the committed statistics of requests, and for the cells' forecasts of them.
 
 use axum::Json;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
-use xorcast_api::{ClipDemand, DemandQuery, MatchSummary};
+use xorcast_api::{CellForecast, ClipDemand, DemandQuery, MatchSummary};
+use xorcast_control::Command;
 use xorcast_proto::RequestCounts;
 
+use super::body::{BoundedList, MAX_LIST_LENGTH};
+use super::committer::Committer;
 use super::error::HttpError;
 use super::handler::{ContextState, JsonResult, query_state};
+use super::validation::resolve_clip_ids;
 
 pub async fn list_demand(
     State(context): ContextState,
@@ -24,4 +28,21 @@ pub async fn list_matches(State(context): ContextState) -> JsonResult<Vec<MatchS
 
 pub async fn list_request_counts(State(context): ContextState) -> JsonResult<Vec<RequestCounts>> {
     query_state(context, |context, state| state.list_cell_totals(context.config.venue.cell_count)).await
+}
+
+pub async fn list_cell_forecasts(State(context): ContextState) -> JsonResult<Vec<CellForecast>> {
+    query_state(context, |_, state| state.list_cell_forecasts()).await
+}
+
+pub async fn set_cell_forecasts(
+    State(context): ContextState,
+    committer: Committer,
+    Json(BoundedList(mut forecasts)): Json<BoundedList<CellForecast, MAX_LIST_LENGTH>>,
+) -> JsonResult<()> {
+    let cell_count = context.get_committed_config().map_err(HttpError::for_unavailable_service)?.venue.cell_count;
+    if let Some(CellForecast { cell, .. }) = forecasts.iter().find(|forecast| forecast.cell.0 >= cell_count) {
+        return Err(HttpError::for_invalid_input(format!("cell {cell} does not exist; `cell_count` is {cell_count}")));
+    }
+    resolve_clip_ids(&context, forecasts.iter_mut().map(|forecast| &mut forecast.clip_id));
+    committer.commit_command(Command::SetCellForecasts(forecasts)).await.map(|_| Json(()))
 }

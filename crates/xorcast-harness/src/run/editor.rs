@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt};
-use xorcast_api::{ClipDetails, LowRendition, Publication};
+use xorcast_api::{CellForecast, ClipDetails, LowRendition, Publication};
 use xorcast_coding::{format_hash, hash_bytes};
 use xorcast_proto::{Geometry, Manifest, Rendition, Signed};
 use xorcast_workload::{EventKind, VersionRecord, Workload};
@@ -40,6 +40,10 @@ impl Editor {
         for batch in publications.chunks(CLIPS_PER_COMMIT) {
             self.operator.api.publish_clips(batch).await?;
         }
+        let forecasts = self.workload.cell_forecasts.iter().cloned();
+        let forecasts =
+            forecasts.map(|(cell, clip_id, forecast_weight)| CellForecast { cell, clip_id, forecast_weight });
+        self.operator.api.set_cell_forecasts(&Vec::from_iter(forecasts)).await?;
         Ok(records)
     }
 

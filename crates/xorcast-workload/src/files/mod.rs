@@ -18,6 +18,8 @@ use crate::scenario::{DECODE_MB_S_RANGE, LINK_MBIT_S_RANGE, LINK_RTT_MS_RANGE};
 use crate::{Clip, ParsedPhoneId, Phone, PhoneLabels, Scenario, Workload};
 
 const CLIP_COLUMNS: [&str; 4] = ["clip_id", "size_bytes", "forecast_weight", "published_at_s"];
+const CELL_FORECAST_FILE: &str = "cell_forecasts.csv";
+const CELL_FORECAST_COLUMNS: [&str; 3] = ["cell", "clip_id", "forecast_weight"];
 const PHONE_COLUMNS: [&str; 6] = ["phone_id", "ticket_cell", "storage_bytes", "fill_fraction", "cell", "sharing"];
 const OPTIONAL_PHONE_COLUMNS: [&str; 3] = ["decode_mb_s", "link_mbit_s", "link_rtt_ms"];
 
@@ -86,11 +88,23 @@ impl Workload {
                 }
             }
         }
-        Self { scenario, clips, phones, phone_labels, events, scale: 1, overrides: overrides.to_vec() }
+        let parse_cell_forecast = |row: &Row| {
+            let clip_id = row.get_untrimmed_text("clip_id");
+            let clip = parser.clip_indexes.find_index(clip_id).map(|index| &clips[index]);
+            let cause = || format!("clip_id is {clip_id:?}; expected a clip that is published before placement");
+            let clip = clip.filter(|clip| clip.published_at_s.is_none()).ok_or_else(|| row.make_error(cause()))?;
+            let cell = CellId(parse_index(row, "cell", scenario.cell_count)?);
+            Ok((cell, clip.id.clone(), parse_in_range(row, "forecast_weight", 0.0, 1e30)?))
+        };
+        let cell_forecasts = match directory.join(CELL_FORECAST_FILE) {
+            path if path.exists() => open_table(&path, &CELL_FORECAST_COLUMNS, &[])?.map_rows(parse_cell_forecast)?,
+            _ => Vec::new(),
+        };
+        Self { scenario, clips, cell_forecasts, phones, phone_labels, events, scale: 1, overrides: overrides.to_vec() }
             .apply_scale(scale)
     }
 
-    /// Writes the four files, with the sizes and rates that `self` has now. Creates `directory` if necessary.
+    /// Writes the files, with the sizes and rates that `self` has now. Creates `directory` if necessary.
     pub fn save(&self, directory: &Path) -> Result<(), WorkloadError> {
         std::fs::create_dir_all(directory).map_err(|error| WorkloadError::from_write(directory, error))?;
         let path = directory.join("scenario.toml");
@@ -99,6 +113,10 @@ impl Workload {
         let clips =
             self.clips.iter().map(|clip| (&clip.id, clip.size_bytes, clip.forecast_weight, clip.published_at_s));
         write_table(&directory.join("clips.csv"), &CLIP_COLUMNS, clips)?;
+        let path = directory.join(CELL_FORECAST_FILE);
+        if !self.cell_forecasts.is_empty() || path.exists() {
+            write_table(&path, &CELL_FORECAST_COLUMNS, self.cell_forecasts.iter())?;
+        }
         let list_optional_fields = |phone: &Phone| [phone.decode_mb_s, phone.link_mbit_s, phone.link_rtt_ms];
         let is_used = |&index: &usize| self.phones.iter().any(|phone| list_optional_fields(phone)[index].is_some());
         let used_indexes: Vec<_> = (0..OPTIONAL_PHONE_COLUMNS.len()).filter(is_used).collect();

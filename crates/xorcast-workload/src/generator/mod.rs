@@ -3,6 +3,7 @@
 //! Each stage has its own random stream, so workloads that differ in one option share the other stages' choices.
 //! Clip IDs and their order are independent of the true popularity, and phone IDs of the seat.
 
+mod audiences;
 mod faults;
 mod links;
 mod moves;
@@ -78,6 +79,7 @@ pub fn generate_workload(options: &GeneratorOptions) -> Result<Workload, Workloa
         phone_labels: Default::default(),
         scenario,
         clips: Vec::new(),
+        cell_forecasts: Vec::new(),
         phones: Vec::new(),
         events: Vec::new(),
         scale: 1,
@@ -368,6 +370,8 @@ impl Generator<'_> {
                 self.add_event(cancel_s, EventKind::Cancel { phone, clip });
             }
         }
+        self.add_first_half_requests(&attendees);
+        self.add_away_section();
         self.add_flash_crowd(&attendees);
         self.add_feed_taps(&attendees);
         self.convert_requests_to_plays();

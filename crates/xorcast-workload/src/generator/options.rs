@@ -103,6 +103,12 @@ pub struct GeneratorOptions {
     /// Sigma of the lognormal distribution of the ticket cells' demand per phone
     #[arg(long, help_heading = "Requests")]
     pub cell_demand_sigma: f64,
+    /// Requests per phone in the first half
+    #[arg(long, help_heading = "Requests")]
+    pub first_half_requests: f64,
+    /// Number of cells, the last ones, whose fans rank the clips differently, and which have a forecast of their own
+    #[arg(long = "away-cells", help_heading = "Requests")]
+    pub away_cell_count: u32,
     /// Share of phones that also request the last published clip, from 1 s after its publication
     #[arg(long, help_heading = "Requests")]
     pub flash_crowd_share: f64,
@@ -280,6 +286,8 @@ impl GeneratorOptions {
             ("--republish-count", self.republish_count.into(), 0.0, 1e4),
             ("--new-clips", self.new_clip_count.into(), 0.0, 1e4),
             ("--cell-demand-sigma", self.cell_demand_sigma, 0.0, 3.0),
+            ("--first-half-requests", self.first_half_requests, 0.0, 100.0),
+            ("--away-cells", self.away_cell_count.into(), 0.0, self.cell_count.into()),
             ("--flash-crowd-share", self.flash_crowd_share, 0.0, 1.0),
             ("--flash-crowd-s", self.flash_crowd_s, 0.0, 86_400.0),
             ("--demand", self.demand, 0.0, 100.0),

@@ -80,6 +80,8 @@ impl GeneratorOptions {
         republish_count: 0,
         demand: 1.0,
         cell_demand_sigma: 0.0,
+        first_half_requests: 0.0,
+        away_cell_count: 0,
         flash_crowd_share: 0.0,
         flash_crowd_s: 3.0,
         burst_s: 90.0,

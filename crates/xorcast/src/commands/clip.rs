@@ -10,7 +10,7 @@ use indicatif::{DecimalBytes, ProgressBar, ProgressFinish, ProgressStyle};
 use xorcast_api::{Clip, ClipMetadata, ClipTime, Forecast};
 use xorcast_editor::{
     Draft, Editor, EditorError, LocalCopies, NewClips, PublicationEvent, STANDARD_INPUT, Selection, SubtitleFile,
-    TimeZone, list_similar_id_warnings, parse_clip_time, parse_clock_duration, read_forecast,
+    TimeZone, list_similar_id_warnings, parse_clip_time, parse_clock_duration, read_forecasts,
     select_new_clips_with_known_ids, select_stored_clips,
 };
 use xorcast_proto::validate_weight;
@@ -81,7 +81,8 @@ enum Action {
     },
     /// Change forecast weights. Other clips keep theirs.
     Forecast {
-        /// A CSV file with the columns clip_id and forecast_weight.
+        /// A CSV file with the columns clip_id and forecast_weight. With a column cell, the rows that name one replace
+        /// the weights of all cells.
         #[arg(required_unless_present = "id", conflicts_with_all = ["id", "weight"])]
         file: Option<PathBuf>,
         /// The clip to change, instead of a file.
@@ -231,14 +232,27 @@ async fn run_action(
             return api.print_result(&clip_ids, |ids| format_table(["TAKEN DOWN"], ids.iter().map(|id| [id.clone()])));
         }
         Action::Forecast { file, id, weight } => {
-            let forecast = match file {
+            let (forecast, cell_forecasts) = match file {
                 Some(path) => {
-                    read_forecast(&path, &editor.api.list_clips().await?, &editor.api.list_known_clip_ids().await?)?
+                    read_forecasts(&path, &editor.api.list_clips().await?, &editor.api.list_known_clip_ids().await?)?
                 }
-                None => Vec::from_iter(
-                    id.zip(weight).map(|(clip_id, forecast_weight)| Forecast { clip_id, forecast_weight }),
+                None => (
+                    Vec::from_iter(
+                        id.zip(weight).map(|(clip_id, forecast_weight)| Forecast { clip_id, forecast_weight }),
+                    ),
+                    None,
                 ),
             };
+            if let Some(cell_forecasts) = cell_forecasts {
+                // The two lists are separate writes, so an unknown clip of the second must not follow the first.
+                let known_ids = BTreeSet::from_iter(editor.api.list_known_clip_ids().await?);
+                let mut unknown_ids = Vec::from_iter(forecast.iter().map(|clip| clip.clip_id.clone()));
+                unknown_ids.retain(|clip_id| !known_ids.contains(clip_id));
+                ensure!(unknown_ids.is_empty(), xorcast_proto::format_unknown_clips(&unknown_ids));
+                editor.api.set_cell_forecasts(&cell_forecasts).await?;
+                let cell_count = BTreeSet::from_iter(cell_forecasts.iter().map(|forecast| forecast.cell)).len();
+                eprintln!("Cells with weights of their own: {cell_count}.");
+            }
             editor.api.set_forecast(&forecast).await?;
             let format_row = |entry: &Forecast| [entry.clip_id.clone(), format_weight(entry.forecast_weight)];
             return api

@@ -1,11 +1,12 @@
 //! `xorcast demand`
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
 use xorcast_api::{ClipDemand, DemandQuery, MatchSummary};
-use xorcast_proto::MAX_FORECAST_WEIGHT;
+use xorcast_proto::{CellId, MAX_FORECAST_WEIGHT};
 
 use crate::api_command::{ApiArguments, format_table};
 
@@ -28,9 +29,17 @@ pub struct Arguments {
     /// Also write the forecast that follows from the counts, for `xorcast clip forecast` or `clip publish --forecast`.
     #[arg(long, value_name = "FILE")]
     export: Option<PathBuf>,
+    /// Export a separate forecast for these cells together, such as 12,13 for an away section. Repeat it for another section.
+    #[arg(long = "section", value_name = "CELLS", requires = "export", value_parser = parse_section)]
+    sections: Vec<BTreeSet<CellId>>,
 }
 
-pub fn run(Arguments { api, previous, match_number, list_matches, export }: Arguments) -> anyhow::Result<()> {
+fn parse_section(text: &str) -> Result<BTreeSet<CellId>, String> {
+    let parse_cell = |cell: &str| cell.trim().parse().map(CellId).map_err(|_| format!("{cell:?} is not a cell number"));
+    text.split(',').map(parse_cell).collect()
+}
+
+pub fn run(Arguments { api, previous, match_number, list_matches, export, sections }: Arguments) -> anyhow::Result<()> {
     if list_matches {
         let matches = api.call_api(async |client| client.list_matches().await)?;
         let header = ["MATCH", "STATE", "VIEWERS", "LAST NEW VIEWER"];
@@ -38,7 +47,8 @@ pub fn run(Arguments { api, previous, match_number, list_matches, export }: Argu
     }
     let clips = api.call_api(async |client| client.list_demand(DemandQuery { previous, match_number }).await)?;
     if let Some(path) = export {
-        write_forecast(&path, &clips).with_context(|| format!("cannot export the forecast to {}", path.display()))?;
+        write_forecast(&path, &clips, &sections)
+            .with_context(|| format!("cannot export the forecast to {}", path.display()))?;
         let viewer_count: u64 = clips.iter().map(|clip| clip.counts.requested_count).sum();
         eprintln!("Wrote {}. Viewers: {viewer_count}. `--list-matches` lists the other matches.", path.display());
     }
@@ -67,16 +77,53 @@ fn format_clip(clip: &ClipDemand) -> [String; 6] {
     ]
 }
 
-fn write_forecast(path: &Path, clips: &[ClipDemand]) -> anyhow::Result<()> {
-    let clips: Vec<_> = clips.iter().filter(|clip| clip.is_published).collect();
-    let has_request = clips.iter().any(|clip| clip.counts.requested_count > 0);
+fn write_forecast(path: &Path, clips: &[ClipDemand], sections: &[BTreeSet<CellId>]) -> anyhow::Result<()> {
+    let has_request = clips.iter().any(|clip| clip.is_published && clip.counts.requested_count > 0);
     ensure!(has_request, "no clip of the catalog was requested in this match");
+    let mut section_cells = BTreeSet::new();
+    for &cell in sections.iter().flatten() {
+        ensure!(section_cells.insert(cell), "cell {cell} is in two sections");
+    }
+    let venue_clips = match sections {
+        [] => clips.to_vec(),
+        _ => select_viewers(clips, |cell| !section_cells.contains(&cell)).context("the cells outside the sections")?,
+    };
+    let mut forecasts = vec![(vec![None], venue_clips)];
+    for cells in sections {
+        let describe_section = || format!("the section of cell {}", cells.first().copied().unwrap_or_default());
+        let section_clips = select_viewers(clips, |cell| cells.contains(&cell)).with_context(describe_section)?;
+        forecasts.push((cells.iter().copied().map(Some).collect(), section_clips));
+    }
     let mut writer = csv::Writer::from_path(path)?;
-    writer.write_record(["clip_id", "forecast_weight"])?;
-    for (clip, weight) in clips.iter().zip(compute_weights(&clips)) {
-        writer.serialize((xorcast_csv::escape_text(&clip.clip_id), weight))?;
+    writer.write_record(&["clip_id", "forecast_weight", "cell"][..2 + usize::from(!sections.is_empty())])?;
+    for (cells, clips) in forecasts {
+        let clips: Vec<_> = clips.iter().filter(|clip| clip.is_published).collect();
+        for (clip, weight) in clips.iter().zip(compute_weights(&clips)) {
+            // A clip without a match follows later changes of the venue's weight.
+            for cell in cells.iter().filter(|cell| cell.is_none() || clip.sample_count > 0) {
+                let cell_field = Vec::from_iter((!sections.is_empty()).then_some(cell));
+                writer.serialize((xorcast_csv::escape_text(&clip.clip_id), weight, cell_field))?;
+            }
+        }
     }
     Ok(writer.flush()?)
+}
+
+/// Returns `clips` with only the viewers in the cells for which `is_selected` holds, and that share of each sample.
+fn select_viewers(clips: &[ClipDemand], is_selected: impl Fn(CellId) -> bool) -> anyhow::Result<Vec<ClipDemand>> {
+    let count_viewers = |clip: &ClipDemand| {
+        clip.cell_counts.iter().filter(|(cell, _)| is_selected(*cell)).map(|(_, count)| count).sum()
+    };
+    let selected_count: u64 = clips.iter().map(count_viewers).sum();
+    ensure!(selected_count > 0, "no viewer is recorded there; only the last two matches keep their viewers by cell");
+    let total_count: u64 = clips.iter().map(|clip| clip.counts.requested_count).sum();
+    let select_clip = |clip: &ClipDemand| {
+        let mut clip = clip.clone();
+        clip.counts.requested_count = count_viewers(&clip);
+        clip.sample_count = (clip.sample_count * selected_count).div_ceil(total_count);
+        clip
+    };
+    Ok(clips.iter().map(select_clip).collect())
 }
 
 /// Divides the total weight of the clips that had the match by their posterior shares (journal/learned-demand.md).
@@ -131,6 +178,32 @@ mod tests {
     fn clip_of_a_part_of_the_match_is_compared_with_that_part() {
         let weights = export_weights([(1.0, 5000, 10_000), (1.0, 500, 1000)]);
         assert_eq!(weights, [1.0, 1.0]);
+    }
+
+    #[test]
+    fn section_gets_the_weights_of_its_own_viewers() {
+        let create_clip = |(clip_id, counts): (&str, [u64; 3])| ClipDemand {
+            clip_id: clip_id.to_owned(),
+            is_published: true,
+            counts: ViewerCounts { requested_count: counts.iter().sum(), ..ViewerCounts::default() },
+            cell_counts: (0..).map(CellId).zip(counts).collect(),
+            forecast_weight: 1.0,
+            sample_count: 108,
+            ..ClipDemand::default()
+        };
+        let clips = [("home", [99, 0, 0]), ("away", [0, 4, 5])].map(create_clip);
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let export_sections = |sections: &[&str]| {
+            let sections = Vec::from_iter(sections.iter().map(|text| parse_section(text).unwrap()));
+            write_forecast(file.path(), &clips, &sections).map_err(|error| format!("{error:#}"))
+        };
+        export_sections(&["1, 2"]).unwrap();
+        assert_eq!(
+            std::fs::read_to_string(&file).unwrap(),
+            "clip_id,forecast_weight,cell\nhome,1.99,\naway,0.01,\nhome,0.1,1\nhome,0.1,2\naway,1.9,1\naway,1.9,2\n"
+        );
+        assert!(export_sections(&["7"]).unwrap_err().contains("the section of cell 7: no viewer"));
+        assert!(export_sections(&["1,2", "2"]).unwrap_err().contains("cell 2 is in two sections"));
     }
 
     #[test]

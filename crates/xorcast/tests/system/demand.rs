@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use xorcast_api::{ClipDemand, Phase};
+use xorcast_api::{CellForecast, ClipDemand, Phase};
 use xorcast_harness::{ClipContent, ClusterOptions, LocalCluster, PhoneOptions, ProcessKind, wait_until};
-use xorcast_proto::{PhoneId, VenueParameters};
+use xorcast_proto::{CellId, PhoneId, VenueParameters};
 
 use crate::dashboard::create_clip;
 use crate::shell::{assign_free_ports, run_script};
@@ -106,6 +106,53 @@ async fn counts_survive_restarts_and_become_the_next_forecast() -> Result<()> {
     let clips = cluster.operator.api.list_clips().await?;
     let weights: Vec<_> = clips.iter().map(|clip| clip.forecast_weight).collect();
     assert_eq!(weights, [1.6667, 0.33333, 100.0, 1.0, 1.0]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn section_s_demand_becomes_the_forecast_of_its_cells() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let venue = VenueParameters { cell_count: 2, tolerated_cell_outages: 0, ..VenueParameters::reference(50) };
+    let cluster = LocalCluster::start(ClusterOptions::new(XORCAST, venue)).await?;
+    cluster.operator.publish_clips(["home", "away"].map(create_clip)).await?;
+    let mut phones = Vec::new();
+    for cell in [0, 1].map(CellId) {
+        let options = PhoneOptions::new(PhoneId(u64::from(cell.0) + 1), 30_000_000);
+        phones.push(cluster.start_phone(PhoneOptions { ticket_cell: cell, ..options }).await?);
+    }
+    for (phone, clip_id) in phones.iter_mut().zip(["home", "away"]) {
+        phone.wait_for_fill().await?;
+        phone.request_clip(clip_id).await?;
+    }
+    let api = cluster.operator.api.clone();
+    let is_counted = async || Ok(api.list_matches().await?[0].viewer_count == 2);
+    wait_until("the counts", Duration::from_secs(60), is_counted).await?;
+
+    run_command(&cluster, &["demand", "--match", "1", "--export", "next.csv", "--section", "1"]).await?;
+    run_command(&cluster, &["clip", "forecast", "next.csv"]).await?;
+    let create_forecast = |(clip_id, forecast_weight): (&str, f64)| CellForecast {
+        cell: CellId(1),
+        clip_id: clip_id.to_owned(),
+        forecast_weight,
+    };
+    let expected = [("away", 1.5), ("home", 0.5)].map(create_forecast);
+    assert_eq!(api.list_cell_forecasts().await?, expected);
+    assert_eq!(Vec::from_iter(api.list_clips().await?.iter().map(|clip| clip.forecast_weight)), [0.5, 1.5]);
+    cluster.operator.wait_for_allocation().await?;
+
+    let import_rows = async |rows: &str| {
+        std::fs::write(cluster.get_directory().join("cells.csv"), format!("cell,clip_id,forecast_weight\n{rows}"))?;
+        run_command(&cluster, &["clip", "forecast", "cells.csv"]).await
+    };
+    for (rows, cause) in
+        [("2,home,1", "cell 2 does not exist"), ("0,home,1\n,typo,1", "\"typo\" is not in the catalog")]
+    {
+        let error = import_rows(rows).await.unwrap_err().to_string();
+        assert!(error.contains(cause), "{error}");
+        assert_eq!(api.list_cell_forecasts().await?, expected);
+    }
+    import_rows(",home,1").await?;
+    assert_eq!(api.list_cell_forecasts().await?, []);
     Ok(())
 }
 
