@@ -92,14 +92,26 @@ impl GeneratorOptions {
         options.draw_phones_and_faults(cell_sizes, &CLIP_SIZE_RANGES[..4], rng)
     }
 
-    /// Adds stalls of requesters and radios, from a separate random stream.
+    /// Adds stalls of requesters and radios, from a separate random stream, and calls [`Self::draw_plays`].
     pub(super) fn draw_stalls(self) -> Self {
         let rng = &mut Rng::with_seed(!self.seed).fork();
         Self {
             stalled_requester_share: choose_value(rng, &[0.1, 0.3, 1.0]),
             stalled_radio_share: choose_value(rng, &[0.0, 0.5, 1.0]),
-            ..self
+            ..self.draw_plays()
         }
+    }
+
+    /// Adds plays and swiping fans to three quarters of the seeds, from a separate random stream.
+    fn draw_plays(self) -> Self {
+        let rng = &mut Rng::with_seed(!self.seed).fork().fork().fork();
+        let (play_share, feed_tap_count) = choose_value(rng, &[(0.0, 0), (0.5, 0), (1.0, 0), (0.7, 3)]);
+        Self { play_share, feed_tap_count, ..self }
+    }
+
+    /// Makes every tap of a random preset a single request, and changes nothing else.
+    pub fn remove_plays(self) -> Self {
+        Self { play_share: 0.0, feed_tap_count: 0, ..self }
     }
 
     /// Adds suspended apps and unequal links, from a separate random stream. A venue whose clips are a seventh of
