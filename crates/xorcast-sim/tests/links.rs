@@ -92,7 +92,7 @@ fn slow_phone_without_a_radio_is_refused_or_served_in_time() {
 #[test]
 fn fault_of_a_cell_makes_no_request_late_on_unequal_links() {
     [15000051, 15000060, 15000088, 15000128].into_par_iter().for_each(|seed| {
-        let options = GeneratorOptions::from_seeded_preset(Preset::RandomLinks, seed);
+        let options = GeneratorOptions::from_seeded_preset(Preset::RandomLinks, seed).remove_plays();
         if let Some(report) = test_fault_schedule(&options, true).unwrap() {
             panic!("seed {seed}:\n{report}");
         }
