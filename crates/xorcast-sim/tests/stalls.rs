@@ -50,3 +50,14 @@ fn outage_of_the_busiest_cell_and_stalls_make_no_request_late() {
         options
     });
 }
+
+#[test]
+fn random_faults_and_stalls_make_no_play_late() {
+    (1..=8).into_par_iter().for_each(|seed| {
+        let options =
+            GeneratorOptions { play_share: 0.7, ..GeneratorOptions::from_seeded_preset(Preset::Random, seed) };
+        let report = simulate_schedule(&options).unwrap();
+        let has_accepted = report.figures.plays.play_count > 0 && report.figures.plays.refused_play_share < 1.0;
+        assert!(has_accepted && !has_schedule_failed(&report, true), "seed {seed}:\n{report}");
+    });
+}
