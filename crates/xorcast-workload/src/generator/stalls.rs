@@ -14,20 +14,22 @@ const MAX_DRAW_COUNT: usize = 20;
 
 #[derive(Default)]
 struct PhoneSchedule {
-    /// From each request or play to its last deadline.
-    request_periods: Vec<Range<f64>>,
+    /// The clip of each request or play, and the time from it until a play's fan leaves.
+    request_periods: Vec<(usize, Range<f64>)>,
     reserved_periods: Vec<Range<f64>>,
 }
 
 impl Generator<'_> {
-    /// Pauses `stalled_requester_share` of the requesters once, between one of their requests and its deadline.
+    /// Pauses `stalled_requester_share` of the requesters once, between one of their requests and its deadline, or
+    /// while they watch a play.
     pub(super) fn add_requester_stalls(&mut self) {
         self.sort_events();
         for (phone, schedule) in self.build_phone_schedules() {
             if schedule.request_periods.is_empty() || !self.draw_bool(self.options.stalled_requester_share) {
                 continue;
             }
-            let starts = schedule.request_periods[self.rng.usize(..schedule.request_periods.len())].clone();
+            let (_, period) = &schedule.request_periods[self.rng.usize(..schedule.request_periods.len())];
+            let starts = period.start..(period.start + self.options.deadline_s).max(period.end - self.options.stall_s);
             self.add_stall(starts, &schedule.reserved_periods, PhonePause { phone }, PhoneResume { phone });
         }
     }
@@ -70,8 +72,12 @@ impl Generator<'_> {
                 Request { clip, .. } | Play { clip, .. } => {
                     let duration_s = if kind.is_play() { self.workload.clips[clip].duration_s } else { 0.0 };
                     let limit_s = time_s + MAX_REFUSAL_DELAY_S;
-                    schedule.request_periods.push(time_s..time_s + self.options.deadline_s + duration_s);
+                    schedule.request_periods.push((clip, time_s..time_s + duration_s));
                     schedule.reserved_periods.push(limit_s - EVENT_TOLERANCE_S..limit_s);
+                }
+                EventKind::Cancel { clip, .. } => {
+                    let periods = schedule.request_periods.iter_mut().filter(|(other, _)| *other == clip);
+                    periods.for_each(|(_, period)| period.end = period.end.min(time_s));
                 }
                 PhoneCrash { .. } | PhonePause { .. } => _ = stop_times.insert(phone, time_s),
                 PhoneRestart { .. } | PhoneResume { .. } => {
