@@ -89,7 +89,7 @@ impl CellDriver<'_> {
     fn handle_inputs(&mut self, pop: fn(&mut CellInputs) -> Option<CellInput>) {
         let slice_end = get_timestamp() + TIME_SLICE;
         while let Some(input) = (get_timestamp() < slice_end).then(|| pop(&mut self.inputs)).flatten() {
-            // A commit that waits for one cell's guard blocks all other cells, so the guard covers only this call.
+            // A guard delays commits, so it covers only this call.
             let state = self.context.venue.read_state();
             self.controller.set_running_period(self.context.running_period.lock().clone());
             self.controller.handle_input(get_timestamp(), &state, input, &mut self.outputs);

@@ -47,6 +47,7 @@ mod replica_driver;
 mod restore;
 mod session_review;
 mod state_checks;
+mod state_copies;
 mod supervision;
 mod threads;
 mod venue;

@@ -21,8 +21,6 @@ use crate::state_checks::check_geometry;
 
 /// The thread polls its sockets after at most this much time on queued inputs.
 const INPUT_TIME_SLICE: Duration = Duration::from_millis(2);
-/// A commit waits for every reader of the state, including planners that get no CPU. Heartbeats wait only this long.
-const STATE_TIMEOUT: Duration = Duration::from_millis(5);
 /// The planners' threads are overloaded if they lag by this much. With a longer lag, they hang or have been suspended.
 const OVERLOAD_LAGS: Range<Duration> = Duration::from_millis(100)..Duration::from_millis(600);
 /// After a longer gap between its heartbeats, the process counts as having been suspended.
@@ -58,13 +56,10 @@ pub async fn drive_replica(
             biased;
             Some(heartbeat) = heartbeats.recv() => replica.handle_heartbeat(get_timestamp(), heartbeat, &mut outputs),
             () = sleep_until(replica.next_timeout()) => {}
-            () = std::future::ready(()), if next_input.is_some() => {}
-            Some((input, _)) = inputs.recv(), if next_input.is_none() => next_input = Some(input),
+            Some((input, _)) = inputs.recv() => next_input = Some(input),
         }
-        if next_input.is_some()
-            && let Some(state) = context.venue.try_read_state(STATE_TIMEOUT)
-        {
-            let now = get_timestamp();
+        if next_input.is_some() {
+            let (now, state) = (get_timestamp(), context.venue.read_state());
             let queued =
                 std::iter::from_fn(|| (get_timestamp() - now < INPUT_TIME_SLICE).then(|| inputs.try_recv().ok())?);
             for input in next_input.take().into_iter().chain(queued.map(|(input, _)| input)) {
@@ -83,10 +78,7 @@ pub async fn drive_replica(
             if starvation.record_sample(get_timestamp(), get_process_cpu_time(), lag >= OVERLOAD_LAGS.start) {
                 replica.record_starvation(get_timestamp());
             }
-            match context.venue.try_read_state(STATE_TIMEOUT) {
-                Some(state) => replica.handle_timeout(get_timestamp(), &state, &mut outputs),
-                None => replica.send_heartbeats(get_timestamp(), &mut outputs),
-            }
+            replica.handle_timeout(get_timestamp(), &context.venue.read_state(), &mut outputs);
             publish_view(&context, &replica);
             let (now, period) = (get_timestamp(), &mut *context.running_period.lock());
             *period = if period.contains(&now) { period.start } else { now }..now + MAX_HEARTBEAT_GAP;

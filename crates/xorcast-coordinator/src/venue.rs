@@ -3,35 +3,31 @@
 use std::io;
 
 use bytes::Bytes;
-use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use parking_lot::{Mutex, RwLockReadGuard};
 use tokio::sync::watch;
 use xorcast_control::{Command, CommandLevel, LegacyState, Response, VenueState, decode_stored, encode_stored};
 use xorcast_proto::ListingRevision;
 use xorcast_raft::{Application, FORMAT_VERSION, StateEncoder};
 
+use crate::state_copies::StateCopies;
+
 #[derive(Default)]
 pub struct SharedVenue {
-    state: RwLock<VenueState>,
+    state: StateCopies,
     /// Until the first batch of the current format, this is the replicated state, and `state` is its conversion.
     legacy_state: Mutex<Option<LegacyState>>,
     /// Follows [`VenueState::get_write_revision`].
     pub write_revision: watch::Sender<u64>,
-    /// Follows [`VenueState::get_command_level`]. A thread that holds the state can read it.
+    /// Follows [`VenueState::get_command_level`].
     pub command_level: Mutex<CommandLevel>,
     /// Follows [`VenueState::get_listing_revision`].
     pub listing_revision: watch::Sender<ListingRevision>,
 }
 
 impl SharedVenue {
-    /// A guard delays commits, so a reader that needs more than a few milliseconds works on a clone.
-    /// A thread that takes a second guard deadlocks with a waiting commit.
+    /// Never waits. A guard delays the commit after the next, so a reader that needs over a few milliseconds works on a clone.
     pub fn read_state(&self) -> RwLockReadGuard<'_, VenueState> {
-        self.state.read()
-    }
-
-    /// Returns `None` if a commit holds or awaits the state for longer than `timeout`.
-    pub fn try_read_state(&self, timeout: std::time::Duration) -> Option<RwLockReadGuard<'_, VenueState>> {
-        self.state.try_read_for(timeout)
+        self.state.read_state()
     }
 
     /// Returns at once unless a restore awaits its confirmation.
@@ -47,14 +43,18 @@ impl SharedVenue {
     }
 
     pub fn update_state<T>(&self, update: impl FnOnce(&mut VenueState) -> T) -> T {
-        let mut state = self.state.write();
-        let result = update(&mut state);
+        let result = self.state.update_state(update);
+        self.publish_revisions();
+        result
+    }
+
+    fn publish_revisions(&self) {
+        let state = self.read_state();
         *self.command_level.lock() = state.get_command_level();
         let revision = state.get_write_revision();
         self.write_revision.send_if_modified(|published| std::mem::replace(published, revision) != revision);
         let revision = state.get_listing_revision();
         self.listing_revision.send_if_modified(|published| std::mem::replace(published, revision) != revision);
-        result
     }
 }
 
@@ -79,7 +79,9 @@ impl Application for SharedVenue {
         if let Some(old_state) = self.legacy_state.lock().take() {
             self.replace_state(old_state.into());
         }
-        self.update_state(|state| commands.iter().map(|command| state.apply(command)).collect())
+        let responses = self.state.apply_commands(commands);
+        self.publish_revisions();
+        responses
     }
 
     fn replay_commands(&self, format_version: u32, commands: &[Bytes]) -> io::Result<()> {

@@ -177,11 +177,6 @@ impl Replica {
         }
     }
 
-    /// Replaces [`Self::handle_timeout`] while the state is not available. The other duties wait for the next timeout.
-    pub fn send_heartbeats(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {
-        self.detector.send_heartbeats(now, outputs);
-    }
-
     pub fn next_timeout(&self) -> Timestamp {
         self.detector.next_heartbeat_at
     }

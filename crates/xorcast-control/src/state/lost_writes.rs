@@ -17,8 +17,8 @@ impl VenueState {
         writes.extend(self.list_lost_tokens(later).map(|StaffToken { token_id, scope, .. }| {
             format!("the issue of {scope:?} token {token_id}, which the restore revokes")
         }));
-        let is_report_lost = |(phone, entry): &(_, &super::phones::PhoneEntry)| {
-            self.phones.entries.get(*phone).is_none_or(|own| own.report_sequence != entry.report_sequence)
+        let is_report_lost = |&(phone, entry): &(_, &super::phones::PhoneEntry)| {
+            self.phones.entries.get(phone).is_none_or(|own| own.report_sequence != entry.report_sequence)
         };
         let phone_count = later.phones.entries.iter().filter(is_report_lost).count();
         let (match_count, peering) = (

@@ -21,6 +21,7 @@ mod lost_writes;
 mod match_history;
 mod operations;
 mod origins;
+mod phone_map;
 mod phones;
 mod queries;
 mod readiness;

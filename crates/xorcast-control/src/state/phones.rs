@@ -4,13 +4,14 @@
 //! a lookup is an index operation, and a snapshot copies the arrays whole. Clones share the arrays.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use xorcast_proto::{CellId, Holding, PhoneId, PieceIndex, Role};
 
 use super::catalog::{Catalog, Slot};
+use super::phone_map::PhoneMap;
 use crate::CommandError;
 
 /// Limit on the retracted pieces in all records of one phone. A holding that would exceed it is recorded as empty.
@@ -35,7 +36,7 @@ pub(super) struct PhoneEntry {
     pub(super) retracted: BTreeMap<Slot, Vec<PieceIndex>>,
     /// The lengths beyond which the phone has withdrawn its pieces. Each is below the recorded one.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub(super) kept_lengths: BTreeMap<Slot, u32>,
+    pub(super) kept_lengths: Arc<BTreeMap<Slot, u32>>,
 }
 
 impl PhoneEntry {
@@ -68,7 +69,7 @@ impl PhoneEntry {
                 self.retracted.insert(slot, retracted.to_vec());
             }
             if self.kept_lengths.get(&slot).is_some_and(|&kept_length| kept_length >= prefix_length) {
-                self.kept_lengths.remove(&slot);
+                Arc::make_mut(&mut self.kept_lengths).remove(&slot);
             }
             prefix_lengths.resize(prefix_lengths.len().max(slot as usize + 1), [0; 2]);
             holder_counts.resize(holder_counts.len().max(slot as usize + 1), 0);
@@ -82,7 +83,7 @@ impl PhoneEntry {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct PhoneTable {
-    pub(super) entries: FxHashMap<PhoneId, PhoneEntry>,
+    pub(super) entries: PhoneMap<PhoneEntry>,
     /// For each cell, the number of its phones that have each role.
     pub(super) role_counts: BTreeMap<CellId, Vec<u32>>,
     /// For each cell, the roles whose phones all missed the last match, and have not connected since.

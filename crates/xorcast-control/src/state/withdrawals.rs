@@ -1,6 +1,7 @@
 //! The pieces that phones are about to evict. They stay in the records, so accepted requests still use them, but new
 //! admissions ignore them (journal/eviction.md).
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -64,7 +65,7 @@ impl VenueState {
     /// See [`crate::Command::WithdrawPieces`].
     pub(super) fn withdraw_pieces(&mut self, phone: PhoneId, lengths: &[(ContentId, u32)]) -> Result<(), CommandError> {
         let entry = self.phones.entries.get(&phone).ok_or(CommandError::NotEnrolled(phone))?;
-        let kept_lengths = self.list_shortened_slots(entry, lengths).collect();
+        let kept_lengths = Arc::new(self.list_shortened_slots(entry, lengths).collect());
         self.phones.entries.entry(phone).and_modify(|entry| entry.kept_lengths = kept_lengths);
         self.record_changed_phone(phone);
         Ok(())
