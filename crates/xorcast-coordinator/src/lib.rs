@@ -41,6 +41,7 @@ mod phone_table;
 mod phone_updates;
 mod phone_versions;
 mod problems;
+mod proofs;
 mod query_cache;
 mod raft_transport;
 mod replica_driver;

@@ -26,6 +26,7 @@ use crate::context::Context;
 use crate::input_lag::measure_input_lag;
 use crate::phone_table::{Connection, SessionState, Transport};
 use crate::phone_updates::{push_configs, send_config};
+use crate::proofs::ProofService;
 use crate::session_review::review_sessions;
 
 /// Limit on a phone's message. The largest is a placement report of the whole catalog.
@@ -39,6 +40,12 @@ const MAX_COST_PER_SECOND: usize = 2000;
 /// A connection is closed when its data has been unacknowledged for this long. TCP's backoff would otherwise stall it
 /// for up to two minutes after a partition, while the replica counts on the phone.
 const USER_TIMEOUT: Duration = Duration::from_secs(12);
+
+/// They answer requests without a state machine.
+struct Services {
+    catalog: Arc<CatalogFeed>,
+    proofs: Arc<ProofService>,
+}
 
 /// Accepts phones once the replica is ready; until then they wait in the listen backlog.
 /// Handshakes run on `handshake_runtime`, so that a burst of them does not delay orders and opt-outs.
@@ -63,7 +70,7 @@ pub async fn serve_phones(
     let catalog = Arc::new(CatalogFeed::new(&context.venue));
     let (feed, feed_context) = (catalog.clone(), context.clone());
     tokio::spawn(async move { feed.announce_changes(&feed_context).await });
-    let mut session: SessionId = 0;
+    let (proofs, mut session): (Arc<ProofService>, SessionId) = Default::default();
     loop {
         let (stream, _) = accept_client(&listener, AcceptPolicy::PHONES).await;
         // An origin that returns late can show a loss of writes at any time.
@@ -72,7 +79,7 @@ pub async fn serve_phones(
         session += 1;
         let acceptor = acceptor.clone().with_clock_lead(context.clock_state.borrow().get_possible_lead());
         let (context, phone_runtime) = (context.clone(), Handle::current());
-        let catalog = catalog.clone();
+        let services = Services { catalog: catalog.clone(), proofs: proofs.clone() };
         handshake_runtime.spawn(async move {
             let authorize = |claims| {
                 context.check_revocation(&claims).inspect_err(|_| record_revoked_phone(&context, claims))?;
@@ -80,7 +87,7 @@ pub async fn serve_phones(
             };
             match acceptor.accept(stream, MAX_MESSAGE_BYTES, authorize).await {
                 Ok((identity, reader, writer)) => {
-                    phone_runtime.spawn(serve_connection(context, catalog, identity, session, reader, writer));
+                    phone_runtime.spawn(serve_connection(context, services, identity, session, reader, writer));
                 }
                 Err(error) => {
                     context.metrics.failed_handshake_count.inc();
@@ -93,7 +100,7 @@ pub async fn serve_phones(
 
 async fn serve_connection(
     context: Arc<Context>,
-    catalog: Arc<CatalogFeed>,
+    services: Services,
     (phone, claims): (PhoneId, Claims),
     session_id: SessionId,
     reader: MessageReader,
@@ -122,8 +129,8 @@ async fn serve_connection(
     }
     send_config(&context, &context.get_latest_config(), claims, &sender);
     context.deliver_session_outputs(&mut outputs).await;
-    sender.send(&catalog.build_summary_message());
-    let result = forward_messages(&context, &catalog, &session, (reader, &sender), &path).await;
+    sender.send(&services.catalog.build_summary_message());
+    let result = forward_messages(&context, &services, &session, (reader, &sender), &path).await;
     // `Ok` means that the sender has closed, which a timeout in a write also causes.
     if !session.lock().activity.is_disconnected()
         && result.as_ref().err().is_none_or(|error| matches!(error.downcast_ref(), Some(ReceiveError::Io(_))))
@@ -141,7 +148,7 @@ async fn serve_connection(
 
 async fn forward_messages(
     context: &Arc<Context>,
-    catalog: &Arc<CatalogFeed>,
+    services: &Services,
     session: &Mutex<SessionState>,
     (mut reader, sender): (MessageReader, &MessageSender),
     path: &DatagramPath,
@@ -166,14 +173,14 @@ async fn forward_messages(
             }
             context.metrics.received_traffic.record_message(&message, Transport::Stream);
             window_cost += get_message_cost(&message);
-            if let PhoneMessage::Catalog(request) = message {
-                catalog.answer_request(context, request, sender);
-                continue;
-            } else if let PhoneMessage::Echo { id } = message {
-                sender.send(&CoordinatorMessage::EchoReply { id });
-                continue;
+            match message {
+                PhoneMessage::Catalog(request) => services.catalog.answer_request(context, request, sender),
+                PhoneMessage::RequestProof { range, is_urgent } => {
+                    services.proofs.answer_request(context, (range, is_urgent), sender)
+                }
+                PhoneMessage::Echo { id } => _ = sender.send(&CoordinatorMessage::EchoReply { id }),
+                message => session.lock().router.handle_message(message, &mut outputs)?,
             }
-            session.lock().router.handle_message(message, &mut outputs)?;
             context.deliver_session_outputs(&mut outputs).await;
         }
         tokio::time::sleep_until(window_end).await;
@@ -199,6 +206,7 @@ fn get_message_cost(message: &PhoneMessage) -> usize {
         PhoneMessage::Enrol { .. } | PhoneMessage::RefreshAssignment { .. } => 20,
         PhoneMessage::Status(_) | PhoneMessage::Resume { .. } | PhoneMessage::ReportSenders { .. } => 10,
         PhoneMessage::Catalog(_) => 4,
+        PhoneMessage::RequestProof { range, .. } => 10 + range.positions.end as usize / 32,
         _ => 1,
     }
 }

@@ -216,6 +216,11 @@ pub struct MessageSender {
 impl MessageSender {
     /// Queues `message`. Returns `false` if the sender is closed; a full queue closes it.
     pub fn send<T: EncodeCbor>(&self, message: &T) -> bool {
+        self.defer_message(message) && self.flush()
+    }
+
+    /// Like [`Self::send`], but `message` waits for the next call of that or of [`Self::flush`], and shares its packet.
+    pub fn defer_message<T: EncodeCbor>(&self, message: &T) -> bool {
         let payload = encode_cbor(message);
         let mut queue = self.queue.lock().expect("no holder of the queue panics");
         if queue.len() > self.max_queue_bytes {
@@ -223,7 +228,11 @@ impl MessageSender {
             return false;
         }
         append_frame(&mut queue, &payload);
-        drop(queue);
+        true
+    }
+
+    /// Writes the deferred messages. Returns `false` if the sender is closed.
+    pub fn flush(&self) -> bool {
         !matches!(self.wakeup.try_send(()), Err(mpsc::error::TrySendError::Closed(())))
     }
 

@@ -1,6 +1,7 @@
 //! Clients of the origins: fetches during delivery, fills during placement, and publishing.
 
 mod content;
+mod digests;
 mod error;
 mod fetch;
 mod fill;
@@ -9,6 +10,7 @@ pub mod protocol;
 mod transfer;
 
 pub use content::*;
+pub use digests::*;
 pub use error::*;
 pub use fetch::*;
 pub use fill::*;

@@ -13,8 +13,8 @@ use futures_util::StreamExt;
 use tokio::sync::oneshot;
 use xorcast_api::{ARCHIVE_PATH, Phase, RETENTION_PATH, REVOKED_TOKENS_PATH};
 use xorcast_net::{NODE_REPORT_PATH, NodeReport, Scope, classify_request, get_timestamp, has_same_protocol};
-use xorcast_origin_client::INSPECTIONS_PATH;
 use xorcast_origin_client::protocol::UPLOAD_CHECK_PATH;
+use xorcast_origin_client::{INSPECTIONS_PATH, PIECE_DIGESTS_PATH};
 use xorcast_origin_core::{ShareRequest, ShareVote};
 
 use crate::archive::answer_archive_request;
@@ -59,6 +59,7 @@ pub fn build_router(context: Arc<Context>, token: &xorcast_net::Token) -> Router
     Router::new()
         .route("/v1/clips/{hash}", get_clip.put(upload::put_clip))
         .route("/v1/clips/{hash}/{resource}/{piece_list}", get(fill::get_fill))
+        .route(&format!("{PIECE_DIGESTS_PATH}/{{hash}}/{{count}}"), get(crate::digests::get_piece_digests))
         .route(RETENTION_PATH, post(restart_retention).layer(DefaultBodyLimit::max(MAX_HASH_LIST_BYTES)))
         .route(INSPECTIONS_PATH, post(post_inspections).layer(DefaultBodyLimit::max(2 * MAX_HASH_LIST_BYTES)))
         .route(xorcast_api::COPIES_PATH, post(crate::retained_clips::copy_files))

@@ -10,6 +10,7 @@ mod cluster_links;
 mod codeword;
 mod collector;
 mod context;
+mod digests;
 mod disk_monitor;
 mod download;
 mod egress_log;

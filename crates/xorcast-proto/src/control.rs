@@ -224,6 +224,14 @@ pub enum PhoneMessage {
         #[n(0)]
         is_suspended: bool,
     },
+    /// To any one replica, for pieces from the radio. Without `is_urgent`, `Proof` waits for the replica's next message.
+    #[n(50)]
+    RequestProof {
+        #[n(0)]
+        range: crate::PieceListRange,
+        #[n(1)]
+        is_urgent: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode, IntoStaticStr)]
@@ -399,6 +407,14 @@ pub enum CoordinatorMessage {
     Disconnect {
         #[n(0)]
         reconnect_after: Duration,
+    },
+    /// Answers `RequestProof` with the [`crate::PieceListDigest::digest`] of those pieces, if the replica can get it.
+    #[n(51)]
+    Proof {
+        #[n(0)]
+        range: crate::PieceListRange,
+        #[cbor(n(1), with = "minicbor::bytes")]
+        digest: Option<crate::Hash>,
     },
 }
 

@@ -3,11 +3,12 @@
 //! The planner polls the phones that lack pieces of a clip version, orders each missing piece to be broadcast once, and
 //! repeats this until no phone lacks one.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 
-use crate::{ContentId, PhoneId, PieceIndex};
+use crate::{ContentId, PhoneId, PieceIndex, Role};
 
 /// A phone that has not been polled for this long repeats its [`FillReport::Demand`].
 pub const FILL_DEMAND_INTERVAL: Duration = Duration::from_secs(10);
@@ -52,4 +53,15 @@ pub enum FillCommand {
     /// No phone of the cell can broadcast. The phone downloads its current assignment from the origin.
     #[n(1)]
     UseOrigin,
+}
+
+/// Consecutive pieces of a role's list for one clip version.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct PieceListRange {
+    #[n(0)]
+    pub content: ContentId,
+    #[n(1)]
+    pub role: Role,
+    #[n(2)]
+    pub positions: Range<u32>,
 }

@@ -20,6 +20,8 @@ mod stored_files;
 mod tokens;
 mod validation;
 
+pub use stored_files::build_origin_client;
+
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;

@@ -239,6 +239,11 @@ impl Placement {
         self.is_full_report_due |= self.exchange.is_offline() && self.exchange.is_reporting(self.report_sequence);
     }
 
+    /// Returns whether a report or an enrolment waits for a connection.
+    pub fn needs_replica(&self) -> bool {
+        self.exchange.is_offline() && !self.exchange.is_idle()
+    }
+
     /// Filling is allowed at first. Reports and evictions do not depend on it.
     pub fn set_fill_allowed(&mut self, is_allowed: bool) {
         self.radio.has_demand_changed |= std::mem::replace(&mut self.is_fill_allowed, is_allowed) != is_allowed;

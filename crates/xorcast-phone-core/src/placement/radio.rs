@@ -11,7 +11,7 @@ use std::time::Duration;
 use xorcast_proto::timing::FALLBACK_TIMEOUT;
 use xorcast_proto::{
     ContentId, FILL_DEMAND_INTERVAL, FillCommand, FillReport, FrameHeader, MAX_COLLECTIONS, PhoneId, PhoneMessage,
-    PieceIndex, PieceSet, ReplicaIndex, Timestamp,
+    PieceIndex, PieceListRange, PieceSet, ReplicaIndex, Timestamp,
 };
 use xorcast_radio_core::{RadioCommand, RadioEvent};
 
@@ -98,6 +98,12 @@ impl Placement {
     /// While this is `false`, the phone ignores all frames.
     pub fn is_collecting(&self) -> bool {
         !self.radio.collections.is_empty()
+    }
+
+    /// Returns the pieces of `content` that the phone lacks, as a [`PlacementOutput::Store`] would have them now.
+    pub fn find_missing_range(&self, content: ContentId) -> Option<PieceListRange> {
+        let positions = self.plan.find_range(content)?.list_range.clone();
+        Some(PieceListRange { content, role: self.plan.role, positions })
     }
 
     fn receive_frame(&mut self, sender: PhoneId, frame: &[u8]) -> bool {

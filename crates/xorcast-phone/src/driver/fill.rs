@@ -6,9 +6,10 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tokio::sync::{mpsc, watch};
+use xorcast_coding::{digest_piece, digest_piece_list};
 use xorcast_origin_client::FillClient;
-use xorcast_phone_core::placement::{DownloadBatch, ReceivedPieces};
-use xorcast_proto::{ContentId, PieceIndex};
+use xorcast_phone_core::placement::{DownloadBatch, DownloadRange, ReceivedPieces};
+use xorcast_proto::{ContentId, Hash, PieceIndex, PieceListRange};
 
 use super::Driver;
 use super::fill_chunks::{ChunkPart, split_batch};
@@ -36,7 +37,7 @@ pub(super) struct BatchProgress {
 
 /// The state machine has at most one download outstanding, and one eviction per assignment.
 pub(super) enum CacheOperation {
-    /// With `ReceivedPieces`, the origin supplies only the hashes.
+    /// With `ReceivedPieces`, a replica or an origin supplies only the hashes.
     Fill(DownloadBatch, Option<ReceivedPieces>),
     Evict(Vec<(ContentId, u32)>),
 }
@@ -151,6 +152,24 @@ impl CacheWriter {
         Ok(self.options.fill_origin.into_iter().fold(client, FillClient::with_first_origin))
     }
 
+    /// Returns the digests of each chunk's pieces if they match a replica's proof, and otherwise none.
+    async fn prove_chunks(
+        &self,
+        batch: &DownloadBatch,
+        chunks: &[Vec<ChunkPart>],
+        received: &ReceivedPieces,
+    ) -> io::Result<Vec<Vec<Hash>>> {
+        let (DownloadRange { entry, list_range }, mut digests) = (&batch.ranges[0], Vec::new());
+        let range = PieceListRange { content: entry.layout.content, role: batch.role, positions: list_range.clone() };
+        let Some(proof) = self.driver.fetch_proof(range).await else { return Ok(digests) };
+        let piece_bytes = self.options.cluster.venue.geometry.piece_bytes() as usize;
+        for chunk in chunks {
+            digests.push(digest_chunk(chunk, &read_chunk(received.clone(), chunk, piece_bytes).await?, piece_bytes));
+        }
+        let is_proven = digest_piece_list(&entry.encoding_hash, &digests.concat()).digest == proof;
+        Ok(if is_proven { digests } else { Vec::new() })
+    }
+
     async fn store_ranges(
         &mut self,
         batch: &DownloadBatch,
@@ -167,7 +186,12 @@ impl CacheWriter {
         let (role, grant, min_free_bytes) = (batch.role, batch.fill_grant.as_deref(), self.options.min_free_bytes);
         let commit_at = Instant::now() + if grant.is_some() { LIVE_COMMIT_INTERVAL } else { COMMIT_INTERVAL };
         let piece_bytes = self.options.cluster.venue.geometry.piece_bytes() as usize;
-        for chunk in split_batch(batch, self.options.cluster.venue.geometry) {
+        let chunks = split_batch(batch, self.options.cluster.venue.geometry);
+        let proven_digests = match received {
+            Some(received) => self.prove_chunks(batch, &chunks, received).await?,
+            None => Vec::new(),
+        };
+        for (chunk_index, chunk) in chunks.into_iter().enumerate() {
             let parts: Vec<_> = chunk.iter().map(ChunkPart::as_fill_part).collect();
             let received_data = match received {
                 Some(received) => Some(read_chunk(received.clone(), &chunk, piece_bytes).await?),
@@ -176,7 +200,12 @@ impl CacheWriter {
             let download = loop {
                 let transfer = async {
                     let Some(data) = &received_data else { return client.download_parts(&parts, grant).await };
-                    progress.wrong_pieces.extend(client.find_wrong_pieces(&parts, data, grant).await?);
+                    if proven_digests
+                        .get(chunk_index)
+                        .is_none_or(|digests| *digests != digest_chunk(&chunk, data, piece_bytes))
+                    {
+                        progress.wrong_pieces.extend(client.find_wrong_pieces(&parts, data, grant).await?);
+                    }
                     Ok(data.clone())
                 };
                 tokio::select! {
@@ -215,6 +244,11 @@ impl CacheWriter {
         self.client = Some(client);
         Ok(())
     }
+}
+
+fn digest_chunk(chunk: &[ChunkPart], data: &[u8], piece_bytes: usize) -> Vec<Hash> {
+    let pieces = chunk.iter().flat_map(|part| part.pieces.iter().map(|&piece| (&part.entry.encoding_hash, piece)));
+    pieces.zip(data.chunks(piece_bytes)).map(|((hash, piece), bytes)| digest_piece(hash, piece, bytes)).collect()
 }
 
 /// The parts of `chunk` are consecutive pieces of one clip version.

@@ -15,6 +15,7 @@ mod expiry;
 mod fill;
 mod fill_chunks;
 mod placement;
+mod proofs;
 mod quota;
 mod radio;
 mod read_ahead;
@@ -91,6 +92,7 @@ pub(crate) struct Driver {
     quota: Mutex<Quota>,
     placement: Mutex<PlacementState>,
     placement_timer: Timer,
+    proofs: proofs::Proofs,
 }
 
 impl Driver {
@@ -143,6 +145,7 @@ impl Driver {
             }),
             delivery_timer: Timer::default(),
             placement_timer: Timer::default(),
+            proofs: Default::default(),
             status: watch::Sender::default(),
             access_point_cell: watch::Sender::default(),
             consent_resets: watch::Sender::default(),

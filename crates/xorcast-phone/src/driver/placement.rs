@@ -8,7 +8,7 @@ use tokio::sync::mpsc;
 use xorcast_net::{generate_random_bytes, get_timestamp};
 use xorcast_phone_core::placement::{Placement, PlacementConfig, PlacementOutput};
 use xorcast_phone_core::{Output, Storage};
-use xorcast_proto::Timestamp;
+use xorcast_proto::{FillReport, PhoneMessage, Timestamp};
 use xorcast_radio::EventBatch;
 
 use super::Driver;
@@ -118,7 +118,12 @@ impl Driver {
         for output in outputs {
             match output {
                 PlacementOutput::Send { replica, message } => {
-                    self.delivery.lock().send_placement_message(replica, &message)
+                    self.delivery.lock().send_placement_message(replica, &message);
+                    if let PhoneMessage::Fill(FillReport::Missing { content, pieces }) = message
+                        && let Some(range) = state.machine.find_missing_range(content).filter(|_| !pieces.is_empty())
+                    {
+                        self.prefetch_proof(replica, range);
+                    }
                 }
                 PlacementOutput::Download(batch) => _ = state.cache_operations.send(CacheOperation::Fill(batch, None)),
                 PlacementOutput::Store(batch, received) => {
@@ -139,6 +144,9 @@ impl Driver {
                     _ = state.records.as_ref().map(|records| records.send(record));
                 }
             }
+        }
+        if state.machine.needs_replica() {
+            self.connection_demands.send_replace(());
         }
         self.placement_timer.schedule_timeout(state.machine.next_timeout());
         self.update_status(|status| {

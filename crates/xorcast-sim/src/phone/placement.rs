@@ -27,6 +27,8 @@ const VERIFIED_CHUNK_BYTES: u64 = 1 << 20;
 /// The HTTP headers and the signature of a fill response.
 const FILL_HEADER_BYTES: u64 = 264;
 const DIGEST_BYTES: u64 = 32;
+/// The time to verify and sync pieces from the radio.
+const STORE_DURATION: Duration = Duration::from_millis(20);
 
 struct OpenFill {
     batch: DownloadBatch,
@@ -275,6 +277,12 @@ impl PhoneNode {
         wrong_pieces: Option<Vec<PieceIndex>>,
         runtime: &mut Runtime,
     ) {
+        // A replica has sent the proof with one of its polls.
+        if wrong_pieces.as_ref().is_some_and(Vec::is_empty) {
+            self.placement.open_fill = Some(OpenFill { batch, wrong_pieces });
+            let input = PhoneInput::Process(connection, ProcessInput::FillEnded { piece_count: 0, has_failed: false });
+            return runtime.mailbox.push(now + STORE_DURATION, Message::Phone(self.id, input));
+        }
         let fill =
             batch.fill_grant.as_ref().and_then(|grant| self.placement.verify_grant(runtime.context, self.id, grant));
         let batch_count = batch.count_pieces();
@@ -282,7 +290,6 @@ impl PhoneNode {
         let signature_bytes = batch_bytes.div_ceil(VERIFIED_CHUNK_BYTES) * FILL_HEADER_BYTES;
         let (piece_count, header_bytes) = match wrong_pieces.as_deref() {
             None => (batch_count, signature_bytes),
-            Some([]) => (0, signature_bytes),
             Some(_) => (0, 2 * signature_bytes + u64::from(batch_count) * DIGEST_BYTES),
         };
         self.placement.open_fill = Some(OpenFill { batch, wrong_pieces });
