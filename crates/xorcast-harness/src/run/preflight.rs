@@ -30,11 +30,9 @@ pub fn check_resources(workload: &Workload, work_directory: &Path, assignment: &
     let connection_count = assignment.replicas_per_phone.unwrap_or(replica_count).min(replica_count);
     let files_per_link = replica_count + LINK_FILES_PER_CONNECTION * connection_count + OTHER_LINK_FILES;
     let harness_files = assignment.phones.len() * (FILES_PER_PHONE + proxy_files) + link_count * files_per_link;
-    let coordinator_files =
-        if assignment.coordinator_count > 0 { count_replica_connections(workload, assignment) } else { 0 };
-    // A phone connects to an origin only to fetch.
-    let origin_files = if assignment.origin_count > 0 { workload.list_requests().count() } else { 0 };
-    let server_files = coordinator_files.max(origin_files).min(workload.phones.len());
+    // A server that is short of files closes the connections of phones without an open request.
+    let has_server = assignment.coordinator_count + assignment.origin_count > 0;
+    let server_files = if has_server { count_concurrent_requests(workload).min(workload.phones.len()) } else { 0 };
     let required_files = (harness_files.max(server_files) + SPARE_FILES) as u64;
     let file_limit = xorcast_net::raise_file_limit();
     ensure!(
@@ -44,17 +42,13 @@ pub fn check_resources(workload: &Workload, work_directory: &Path, assignment: &
     Ok(())
 }
 
-/// Returns the phone connections of the busiest replica at the start of the replay.
-fn count_replica_connections(workload: &Workload, assignment: &HostAssignment) -> usize {
-    let replica_count = workload.scenario.coordinator_count;
-    let mut counts = vec![0; replica_count.into()];
-    for phone in &workload.phones {
-        let replicas = xorcast_proto::list_successors(phone.cell.unwrap_or(phone.ticket_cell), replica_count);
-        replicas
-            .take(assignment.replicas_per_phone.unwrap_or(usize::MAX))
-            .for_each(|replica| counts[usize::from(replica.0)] += 1);
-    }
-    counts.into_iter().max().unwrap_or(0)
+/// Returns the most requests within one deadline.
+fn count_concurrent_requests(workload: &Workload) -> usize {
+    let times_s = Vec::from_iter(workload.list_requests().map(|(time_s, ..)| time_s));
+    let count_from = |(index, start_s): (usize, &f64)| {
+        times_s[index..].partition_point(|time_s| *time_s <= start_s + workload.scenario.deadline_s)
+    };
+    times_s.iter().enumerate().map(count_from).max().unwrap_or(0)
 }
 
 fn estimate_disk_bytes(workload: &Workload, assignment: &HostAssignment) -> f64 {
