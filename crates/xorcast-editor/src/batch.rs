@@ -134,11 +134,11 @@ impl Batch {
     }
 
     /// Returns a warning for each low rendition and for the subtitles that a new version will lack.
-    pub(crate) fn list_lost_files(&self) -> impl Iterator<Item = String> {
+    pub(crate) fn list_lost_files(&self, is_low_deferred: bool) -> impl Iterator<Item = String> {
         let replaced = self.clips.iter().filter(|clip| clip.original.is_some() && !clip.is_unchanged);
-        replaced.filter_map(|clip| Some((clip, clip.current.as_ref()?))).flat_map(|(clip, current)| {
+        replaced.filter_map(|clip| Some((clip, clip.current.as_ref()?))).flat_map(move |(clip, current)| {
             let losses = [
-                (current.low_rendition.is_some() && clip.low_rendition.is_none(), "low rendition"),
+                (current.low_rendition.is_some() && clip.low_rendition.is_none() && !is_low_deferred, "low rendition"),
                 (!current.subtitle_languages.is_empty() && clip.details.subtitles.is_none(), "subtitles"),
             ];
             let names = losses.into_iter().filter(|&(is_lost, _)| is_lost);

@@ -3,6 +3,7 @@
 //! A failure is only a warning, and without ffmpeg nothing is generated: the clip is valid without either file.
 
 use std::io;
+use std::path::PathBuf;
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -11,14 +12,14 @@ use futures_util::stream::{self, StreamExt};
 use rustix::process::{Pid, setpriority_process};
 use tempfile::{NamedTempFile, TempPath};
 use tokio::process::Command;
-use xorcast_api::Poster;
+use xorcast_api::{Clip, ClipDetails, ClipUpdate, LowRendition, Poster};
 use xorcast_proto::{Geometry, MediaType};
-use xorcast_validation::check_low_rendition;
+use xorcast_validation::{FileSummary, check_low_rendition};
 
 use crate::checked_clip::CheckedClip;
 use crate::media_file::MediaFile;
 use crate::poster::{MAX_SCALED_BYTES, load_poster};
-use crate::{Batch, PublicationEvent};
+use crate::{Batch, Editor, PublicationEvent};
 
 /// The original's bit rate divided by the low rendition's.
 const LOW_RATE_DIVISOR: f64 = 16.0;
@@ -36,15 +37,16 @@ const MIN_TIMEOUT: Duration = Duration::from_mins(1);
 const TIMEOUT_PER_DURATION: u32 = 10;
 
 /// An original that ffmpeg can read.
-struct Video<'a> {
-    file: &'a MediaFile,
+pub(crate) struct Video {
+    path: PathBuf,
+    summary: FileSummary,
     /// It is forced, so that no content can make ffmpeg open other files.
     demuxer: &'static str,
     duration: Duration,
 }
 
-impl<'a> Video<'a> {
-    fn from_clip(clip: &'a CheckedClip) -> Option<Self> {
+impl Video {
+    fn from_clip(clip: &CheckedClip) -> Option<Self> {
         let file = clip.original.as_ref().filter(|file| file.summary.is_read_video())?;
         let demuxer = match file.summary.facts.media_type {
             MediaType::Mp4 | MediaType::QuickTime => "mov",
@@ -52,11 +54,16 @@ impl<'a> Video<'a> {
             MediaType::MpegTs => "mpegts",
             _ => return None,
         };
-        Some(Self { file, demuxer, duration: file.summary.facts.duration.filter(|duration| !duration.is_zero())? })
+        Some(Self {
+            path: file.path.clone(),
+            summary: file.summary.clone(),
+            demuxer,
+            duration: file.summary.facts.duration.filter(|duration| !duration.is_zero())?,
+        })
     }
 
     fn choose_low_kbit_s(&self) -> Option<f64> {
-        let kbit_s = self.file.summary.size_bytes as f64 * 8e-3 / self.duration.as_secs_f64();
+        let kbit_s = self.summary.size_bytes as f64 * 8e-3 / self.duration.as_secs_f64();
         (kbit_s >= 2.0 * MIN_LOW_KBIT_S).then_some((kbit_s / LOW_RATE_DIVISOR).max(MIN_LOW_KBIT_S))
     }
 
@@ -80,7 +87,7 @@ impl<'a> Video<'a> {
         );
         let path = self.run_ffmpeg(&options, ".mp4").await?;
         let file = MediaFile::probe(&path, geometry, None).map_err(io::Error::other)?;
-        check_low_rendition(&file.summary, &self.file.summary).map_err(io::Error::other)?;
+        check_low_rendition(&file.summary, &self.summary).map_err(io::Error::other)?;
         Ok((file, path))
     }
 
@@ -88,9 +95,7 @@ impl<'a> Video<'a> {
     async fn run_ffmpeg(&self, output_options: &str, suffix: &str) -> io::Result<TempPath> {
         let output_path = NamedTempFile::with_suffix(suffix)?.into_temp_path();
         let mut command = Command::new("ffmpeg");
-        command
-            .args(["-nostdin", "-y", "-v", "error", "-f", self.demuxer, "-i"])
-            .arg(std::path::absolute(&self.file.path)?);
+        command.args(["-nostdin", "-y", "-v", "error", "-f", self.demuxer, "-i"]).arg(std::path::absolute(&self.path)?);
         command.args(output_options.split(' ')).arg(std::path::absolute(&output_path)?);
         let child =
             command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::piped()).kill_on_drop(true).spawn()?;
@@ -105,53 +110,107 @@ impl<'a> Video<'a> {
     }
 }
 
+/// Returns no warning if ffmpeg is not installed.
+fn describe_failure(file_kind: &str, clip_id: &str, error: &io::Error) -> Option<String> {
+    (error.kind() != io::ErrorKind::NotFound).then(|| format!("cannot generate a {file_kind} for {clip_id:?}: {error}"))
+}
+
+impl CheckedClip {
+    /// Returns the video and the bit rate of its low rendition, if the clip needs one.
+    fn plan_low_rendition(&self) -> Option<(Video, f64)> {
+        let has_stored_low =
+            self.is_unchanged && self.current.as_ref().is_some_and(|clip| clip.low_rendition.is_some());
+        let video = Video::from_clip(self).filter(|_| self.low_rendition.is_none() && !has_stored_low)?;
+        video.choose_low_kbit_s().map(|kbit_s| (video, kbit_s))
+    }
+
+    fn has_poster(&self) -> bool {
+        self.details.poster.is_some() || self.current.as_ref().is_some_and(|clip| clip.poster_bytes.is_some())
+    }
+}
+
 impl Batch {
     /// Gives each video the files that neither the batch nor the catalog has for it.
-    pub(crate) async fn generate_missing_files(&mut self, geometry: Geometry, on_event: &impl Fn(PublicationEvent)) {
+    ///
+    /// A single clip is urgent, so it does not wait for its low rendition. The result is then for
+    /// [`Editor::add_low_rendition`]. Several clips are allocated best if all of their files are committed together.
+    pub(crate) async fn generate_missing_files(
+        &mut self,
+        geometry: Geometry,
+        on_event: &impl Fn(PublicationEvent),
+    ) -> Option<(Video, f64)> {
         let mut tasks = Vec::new();
         for (index, clip) in self.clips.iter().enumerate() {
-            let Some(video) = Video::from_clip(clip) else { continue };
-            let stored = clip.current.as_ref();
-            let has_low = clip.low_rendition.is_some()
-                || clip.is_unchanged && stored.is_some_and(|clip| clip.low_rendition.is_some());
-            let has_poster = clip.details.poster.is_some() || stored.is_some_and(|clip| clip.poster_bytes.is_some());
-            let needs_poster = !has_poster && self.free_poster_bytes >= MAX_SCALED_BYTES;
-            let low_kbit_s = video.choose_low_kbit_s().filter(|_| !has_low);
-            tasks.extend((needs_poster || low_kbit_s.is_some()).then_some((index, video, needs_poster, low_kbit_s)));
+            let needs_poster = !clip.has_poster() && self.free_poster_bytes >= MAX_SCALED_BYTES;
+            let low_kbit_s = clip.plan_low_rendition().filter(|_| self.clips.len() > 1).map(|(_, kbit_s)| kbit_s);
+            let video = Video::from_clip(clip).filter(|_| needs_poster || low_kbit_s.is_some());
+            tasks.extend(video.map(|video| (index, video, needs_poster, low_kbit_s)));
         }
-        if tasks.is_empty() {
-            return;
-        }
-        let total_bytes = tasks.iter().map(|(_, video, ..)| video.file.summary.size_bytes).sum();
+        let total_bytes = tasks.iter().map(|(_, video, ..)| video.summary.size_bytes).sum();
         on_event(PublicationEvent::StageStarted { verb: "Transcoding", total_bytes });
         let results = stream::iter(tasks).map(async |(index, video, needs_poster, low_kbit_s)| {
             let poster = OptionFuture::from(needs_poster.then(|| video.generate_poster()));
             let low = OptionFuture::from(low_kbit_s.map(|kbit_s| video.generate_low_rendition(kbit_s, geometry)));
             let (poster, low) = tokio::join!(poster, low);
-            on_event(PublicationEvent::FileProcessed { size_bytes: video.file.summary.size_bytes });
+            on_event(PublicationEvent::FileProcessed { size_bytes: video.summary.size_bytes });
             (index, poster, low)
         });
         let results: Vec<_> = results.buffered(MAX_CONCURRENT_CLIPS).collect().await;
         on_event(PublicationEvent::StageEnded);
         for (index, poster, low) in results {
             let clip = &mut self.clips[index];
-            let mut report_error = |name: &str, error: io::Error| {
-                if error.kind() != io::ErrorKind::NotFound {
-                    self.warnings.push(format!("cannot generate a {name} for {:?}: {error}", clip.clip_id));
+            match poster {
+                Some(Ok(poster)) if poster.data.len() <= self.free_poster_bytes => {
+                    self.free_poster_bytes -= poster.data.len();
+                    clip.details.poster = Some(poster);
                 }
-            };
-            let poster = poster.and_then(|result| result.map_err(|error| report_error("poster", error)).ok());
-            let low = low.and_then(|result| result.map_err(|error| report_error("low rendition", error)).ok());
-            if let Some(poster) = poster.filter(|poster| poster.data.len() <= self.free_poster_bytes) {
-                self.free_poster_bytes -= poster.data.len();
-                clip.details.poster = Some(poster);
+                Some(Err(error)) => self.warnings.extend(describe_failure("poster", &clip.clip_id, &error)),
+                _ => {}
             }
-            if let Some((mut file, path)) = low {
-                file.adopt_duration(clip.duration);
-                clip.low_rendition = Some(file);
-                self.generated_files.push(path);
-                self.update_expected_version(index);
+            match low {
+                Some(Ok((mut file, path))) => {
+                    file.adopt_duration(clip.duration);
+                    clip.low_rendition = Some(file);
+                    self.generated_files.push(path);
+                    self.update_expected_version(index);
+                }
+                Some(Err(error)) => self.warnings.extend(describe_failure("low rendition", &clip.clip_id, &error)),
+                None => {}
             }
+        }
+        self.clips.first().filter(|_| self.clips.len() == 1)?.plan_low_rendition()
+    }
+}
+
+impl Editor {
+    /// Gives the published `clip` a low rendition of its `video`, unless another editor has changed the clip meanwhile.
+    pub(crate) async fn add_low_rendition(
+        &self,
+        clip: &mut Clip,
+        (video, kbit_s): (Video, f64),
+        on_event: &impl Fn(PublicationEvent),
+    ) {
+        on_event(PublicationEvent::StageStarted { verb: "Published. Transcoding", total_bytes: clip.size_bytes });
+        let update_clip = async {
+            let (mut file, _path) = video.generate_low_rendition(kbit_s, self.geometry).await?;
+            file.adopt_duration(crate::media_file::get_stored_duration(clip));
+            let manifest = file.upload_content(&self.publisher).await.map_err(io::Error::other)?;
+            let is_unchanged = |listed: &Clip| listed.content == clip.content && listed.low_rendition.is_none();
+            if !self.api.list_clips().await.map_err(io::Error::other)?.iter().any(is_unchanged) {
+                return Ok(None);
+            }
+            let low_rendition = Some(LowRendition { manifest, media_type: file.summary.facts.media_type });
+            let details = ClipDetails { low_rendition, ..ClipDetails::default() };
+            let update = ClipUpdate { clip_id: clip.clip_id.clone(), version: clip.version, manifest: None, details };
+            Ok(self.api.update_clips(&[update]).await.map_err(io::Error::other)?.pop())
+        };
+        let result: io::Result<_> = update_clip.await;
+        on_event(PublicationEvent::StageEnded);
+        match result {
+            Ok(updated) => updated.into_iter().for_each(|updated| *clip = updated),
+            Err(error) => describe_failure("low rendition", &clip.clip_id, &error)
+                .into_iter()
+                .for_each(|text| on_event(PublicationEvent::Warning(text))),
         }
     }
 }

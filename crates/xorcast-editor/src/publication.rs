@@ -41,10 +41,11 @@ impl Editor {
                     .await
                     .map_err(|error| EditorError::OtherWeights(error.into()))?;
             }
-            if self.generates_files {
-                batch.generate_missing_files(self.geometry, &on_event).await;
-            }
-            let warnings = batch.warnings.iter().cloned().chain(batch.list_lost_files());
+            let deferred_low = match self.generates_files {
+                true => batch.generate_missing_files(self.geometry, &on_event).await,
+                false => None,
+            };
+            let warnings = batch.warnings.iter().cloned().chain(batch.list_lost_files(deferred_low.is_some()));
             warnings.for_each(|warning| on_event(Warning(warning)));
             if let replaced_ids @ [_, ..] = &batch.list_replaced_ids()[..] {
                 on_event(Notice(format!("These clips get a new version: {replaced_ids:?}")));
@@ -58,14 +59,19 @@ impl Editor {
                         "Another editor has changed a clip during the upload. Checking the files again.".into(),
                     ));
                 }
-                Ok(clips) if !other_weights.is_empty() => {
-                    on_event(Notice(format!(
-                        "Set the weights of {} clips that are not among the files.",
-                        other_weights.len()
-                    )));
+                result => {
+                    let mut clips = result?;
+                    if !other_weights.is_empty() {
+                        let clip_count = other_weights.len();
+                        on_event(Notice(format!(
+                            "Set the weights of {clip_count} clips that are not among the files."
+                        )));
+                    }
+                    if let Some((clip, plan)) = clips.first_mut().zip(deferred_low) {
+                        self.add_low_rendition(clip, plan, &on_event).await;
+                    }
                     return Ok(clips);
                 }
-                result => return result,
             }
         }
     }

@@ -23,6 +23,10 @@ impl Availability {
         *self == Self::default()
     }
 
+    pub(super) fn has_times_of(&self, other: &Self) -> bool {
+        (self.available_from, self.expires_at) == (other.available_from, other.expires_at)
+    }
+
     pub(super) fn merge_details(self, details: &ClipDetails) -> Self {
         Self {
             available_from: details.available_from.map_or(self.available_from, |time| time.0),

@@ -55,7 +55,7 @@ impl VenueState {
         let changes = match (own.current, other.current) {
             // If the histories have diverged, this state can have the publication or the takedown that `later` lacks.
             _ if other.version_count == 0 => return None,
-            (None, _) if own.version_count >= other.version_count => [(false, ""); 5],
+            (None, _) if own.version_count >= other.version_count => [(false, ""); 8],
             (None, Some(_)) => return Some("publication".to_owned()),
             (Some(_), None) => return Some("takedown".to_owned()),
             (None, None) => return Some("publication and takedown".to_owned()),
@@ -65,6 +65,9 @@ impl VenueState {
                 (own.named_type != other.named_type, "type"),
                 (own.title != other.title, "title"),
                 (own.poster != other.poster, "poster"),
+                (own.subtitles != other.subtitles, "subtitles"),
+                (own.metadata != other.metadata, "metadata"),
+                (!own.availability.has_times_of(&other.availability), "times"),
             ],
         };
         let changes = changes.into_iter().chain([(own.forecast_weight != other.forecast_weight, "forecast weight")]);

@@ -29,7 +29,8 @@ async fn file_url_pipe_and_request_body_give_one_clip_with_generated_files() {
         xorcast clip take-down goal
         printf '1\r\n00:00:01,000 --> 00:00:02,000\r\nTor\r\n' > file.de.srt
         xorcast clip publish file.mp4 --subtitles file.de.srt --metadata '{"team": "home"}'
-        xorcast clip publish "$url/url.mp4?signature=1"
+        cp file.mp4 batch.mp4
+        xorcast clip publish "$url/url.mp4?signature=1" batch.mp4
         cat file.mp4 | xorcast clip publish - --id pipe
         upload file.mp4 'half-1/body?title=1%3A0' | grep '"title":"1:0"'
         xorcast clip publish file.mp4 --id plain --no-generate
@@ -55,7 +56,7 @@ async fn file_url_pipe_and_request_body_give_one_clip_with_generated_files() {
     let clips = clips.as_array().unwrap();
     assert_eq!(
         Vec::from_iter(clips.iter().map(|clip| &clip["clip_id"])),
-        ["file", "half-1/body", "pipe", "plain", "url"]
+        ["batch", "file", "half-1/body", "pipe", "plain", "url"]
     );
     for clip in clips {
         for key in ["clip_hash", "encoding_hash", "media_type", "duration_s", "version"] {
@@ -66,6 +67,6 @@ async fn file_url_pipe_and_request_body_give_one_clip_with_generated_files() {
             low_bytes.is_some_and(|low_bytes| 3 * low_bytes < clip["size_bytes"].as_u64().unwrap());
         assert_eq!([has_small_rendition, clip["poster_bytes"].is_u64()], [clip["clip_id"] != "plain"; 2], "{clip}");
     }
-    let listed = &catalog["clips"][0];
+    let listed = &catalog["clips"][1];
     assert_eq!((&listed["metadata"], &listed["subtitles"][0]["language"]), (&json!({"team": "home"}), &json!("de")));
 }
