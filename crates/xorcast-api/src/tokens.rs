@@ -25,7 +25,7 @@ pub enum TokenScope {
     Origin,
     /// Acts as one phone, without access to the HTTP API.
     Phone,
-    /// Issues phone tokens and nothing else, for the app's back end.
+    /// Issues and revokes phone tokens, and erases phones; for the app's back end.
     PhoneIssuer,
     /// Takes backups and nothing else, for a scheduled job.
     Backup,
@@ -71,6 +71,13 @@ pub struct Revocation {
     pub revoked_tokens: Vec<StaffToken>,
     /// The caller's own token and those of running origins stay valid, with the tokens that they have issued.
     pub kept_tokens: Vec<StaffToken>,
+}
+
+/// The response to the erasure of a phone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Erasure {
+    /// It is false for a mistyped ID, and for a repeated request.
+    pub had_record: bool,
 }
 
 pub const TOKEN_RENEWAL_PATH: &str = "/v1/token-renewal";

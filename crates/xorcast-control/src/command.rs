@@ -113,6 +113,12 @@ pub enum Command {
     /// Adds token IDs and group IDs whose revocation the log has lost. They include their descendants.
     AddRevocations(Vec<u64>),
     ConfirmRestore,
+    /// Removes everything about a phone, and revokes its token.
+    ErasePhone(PhoneId),
+    /// Removes the records of the phones that have been absent for too long. It has no effect within a day of the last.
+    BeginDay {
+        now: Timestamp,
+    },
     /// Applies `command` only if no request is open.
     WhileIdle {
         command: Box<Command>,

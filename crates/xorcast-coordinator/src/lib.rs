@@ -46,6 +46,7 @@ mod query_cache;
 mod raft_transport;
 mod replica_driver;
 mod restore;
+mod retention;
 mod session_review;
 mod state_checks;
 mod state_copies;

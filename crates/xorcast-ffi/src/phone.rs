@@ -26,6 +26,12 @@ impl Phone {
     }
 }
 
+/// Deletes everything that the library has stored in `data_directory`. It blocks, and fails until the phone has stopped.
+#[uniffi::export]
+pub fn wipe_data(data_directory: &str) -> Result<(), PhoneError> {
+    Ok(xorcast_phone::wipe_data(data_directory.as_ref())?)
+}
+
 #[uniffi::export]
 impl Phone {
     /// Starts a phone, which connects and enrols in the background.

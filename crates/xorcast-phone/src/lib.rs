@@ -35,6 +35,7 @@ mod status;
 mod storage;
 mod urls;
 mod wait_limit;
+mod wipe;
 
 pub use buffer::create_buffer;
 pub use cache::damage_cache;
@@ -47,6 +48,7 @@ pub use phone::Phone;
 pub use request::{Clip, ClipRequest, ClipStream};
 pub use settings::SharingLimits;
 pub use status::Status;
+pub use wipe::wipe_data;
 pub use xorcast_net::{ClusterConfig, ConnectionFault, InvalidProxy, Rejection, Token};
 pub use xorcast_phone_core::placement::FillProgress;
 pub use xorcast_phone_core::{Battery, ClipVersion, DownloadError};

@@ -81,7 +81,8 @@ impl<A: Application> RaftNode<A> {
     /// Returns whether the archive gets a snapshot that only shortens its log. The archives take turns.
     fn claim_compaction(&self, status: &ArchiveStatus) -> bool {
         let (mut next_compaction_at, now) = (self.next_compaction_at.lock(), Instant::now());
-        let is_claimed = status.is_compaction_due() && now >= *next_compaction_at;
+        let is_outdated = status.snapshot_index < *self.min_archived_snapshot_index.lock();
+        let is_claimed = (is_outdated || status.is_compaction_due()) && now >= *next_compaction_at;
         if is_claimed {
             // The later snapshot is at most about as large as the log that it replaces.
             let byte_count = status.snapshot_bytes + status.entry_bytes;

@@ -63,6 +63,8 @@ pub struct RaftNode<A: Application> {
     pub(crate) is_poll_due: AtomicBool,
     /// When the next archive may get a snapshot that it does not need.
     pub(crate) next_compaction_at: Mutex<tokio::time::Instant>,
+    /// An archive with an earlier snapshot gets a later one, however short its log is.
+    pub(crate) min_archived_snapshot_index: Mutex<Option<u64>>,
     /// Notified when the replica must restart within its process.
     pub restart_signal: Notify,
     /// The subdirectories with abandoned state at the start.
@@ -113,6 +115,7 @@ impl<A: Application> RaftNode<A> {
             verified_vote: Mutex::default(),
             obstacles: Mutex::default(),
             is_poll_due: AtomicBool::default(),
+            min_archived_snapshot_index: Mutex::new(None),
             next_compaction_at: Mutex::new(tokio::time::Instant::now()),
             restart_signal: Notify::new(),
             abandoned_paths: Vec::new(),
@@ -146,6 +149,17 @@ impl<A: Application> RaftNode<A> {
             result = trigger_snapshots => result,
             error = self.purge_large_entries(raft) => Err(error),
         }
+    }
+
+    /// Removes the entries that the current snapshot covers, and begins a new snapshot, which the archives get too.
+    pub async fn compact_log(&self) {
+        let raft = self.wait_for_raft().await;
+        let Ok(metrics) = raft.wait(None).metrics(|_| true, "any state").await else { return };
+        if let Some(log_id) = metrics.snapshot {
+            _ = raft.trigger().purge_log(log_id.index).await;
+        }
+        _ = raft.trigger().snapshot().await;
+        *self.min_archived_snapshot_index.lock() = metrics.last_applied.map(|log_id| log_id.index);
     }
 
     pub fn get_write_duration(&self) -> Duration {

@@ -24,6 +24,7 @@ mod commands {
     pub mod dashboard;
     pub mod demand;
     pub mod demo;
+    pub mod erase;
     pub mod init;
     pub mod keys;
     pub mod merge;
@@ -118,6 +119,8 @@ define_subcommands! {
     Seats => seats,
     /// Issue or revoke a token.
     Token => token,
+    /// Erase the cluster's record of a fan's phone, and revoke its token.
+    Erase => erase,
     /// Change a venue parameter, add a cell or move a server in a running cluster.
     Config => config,
     /// Reissue the servers' certificates, or rotate the authority and the signing keys.

@@ -193,6 +193,14 @@ impl ApiClient {
         }
     }
 
+    pub async fn erase_phone(&self, phone: PhoneId) -> Result<crate::Erasure, ApiError> {
+        Ok(self
+            .send_with_failover(Method::DELETE, &format!("/v1/phones/{phone}"), |request| request)
+            .await?
+            .json()
+            .await?)
+    }
+
     /// Replaces the seat map with the content of a CSV file that has the columns `seat` and `cell`.
     pub async fn import_seats(&self, csv_bytes: &[u8]) -> Result<SeatImport, ApiError> {
         let add_body = |request: RequestBuilder| request.header("content-type", "text/csv").body(csv_bytes.to_vec());

@@ -47,6 +47,7 @@ impl LeaderDuties {
         [
             (is_due && state.has_future_times(now, deadline)).then_some(Command::CorrectTimes { now, deadline }),
             (is_due && state.has_due_clip_times(now)).then_some(Command::ApplyClipTimes { now }),
+            (is_due && state.is_day_over(now) && !state.is_in_burst()).then_some(Command::BeginDay { now }),
         ]
         .into_iter()
         .flatten()

@@ -36,6 +36,14 @@ impl Attendance {
         self.connections.values().map(|&(_, token_ids)| token_ids)
     }
 
+    pub(super) fn get_token_id(&self, phone: PhoneId) -> Option<u64> {
+        self.connections.get(&phone).map(|&(_, (token_id, _))| token_id)
+    }
+
+    pub(super) fn remove_phone(&mut self, phone: PhoneId) {
+        self.connections.remove(&phone);
+    }
+
     pub(super) fn has_token_issuer(&self, phone: PhoneId) -> bool {
         self.connections.get(&phone).is_some_and(|(_, (_, group_id))| group_id.is_some())
     }
@@ -64,6 +72,7 @@ impl VenueState {
 
     pub fn is_attendance_recorded(&self, phone: PhoneId, token_ids: TokenIds) -> bool {
         self.attendance.connections.get(&phone) == Some(&(self.get_attendance_period(), token_ids))
+            && self.has_connected_today(phone)
     }
 
     pub(super) fn record_attendance(&mut self, now: Timestamp, phones: &[(PhoneId, TokenIds)]) {
@@ -71,8 +80,14 @@ impl VenueState {
             self.attendance.departed_match_number = self.get_attendance_period().match_number;
         }
         let period = self.get_attendance_period();
-        self.attendance.connections.extend(phones.iter().map(|&(phone, token_ids)| (phone, (period, token_ids))));
-        phones.iter().for_each(|&(phone, _)| self.phones.occupy_role(phone));
+        for &(phone, token_ids) in phones {
+            // An erased phone's connection lasts another moment.
+            if self.has_phone_record(phone) || !self.revoked_token_ids.contains(&token_ids.0) {
+                self.renew_record(now, phone, token_ids.0);
+                self.attendance.connections.insert(phone, (period, token_ids));
+                self.phones.occupy_role(phone);
+            }
+        }
     }
 
     /// Ends the current match. If it had a viewer, new phones may take the roles of the phones that missed it.

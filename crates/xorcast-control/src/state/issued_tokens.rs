@@ -42,6 +42,12 @@ impl VenueState {
         self.list_known_token_ids().any(|known_id| known_id == token_id)
     }
 
+    /// Returns whether a phone's token with this ID has been requested recently, or is that of a phone's latest connection.
+    pub fn is_phone_token(&self, token_id: u64) -> bool {
+        (self.issued_tokens.issue_times.contains_key(&token_id) && !self.has_staff_token(token_id))
+            || self.attendance.list_token_ids().any(|(known_id, _)| known_id == token_id)
+    }
+
     fn list_known_token_ids(&self) -> impl Iterator<Item = u64> {
         let staff_ids = self.list_staff_tokens().flat_map(|token| [token.token_id, token.issuer_token_id]);
         let phone_ids = self.attendance.list_token_ids();

@@ -28,6 +28,7 @@ mod readiness;
 mod reopening;
 mod reservations;
 mod restoration;
+mod retention;
 mod staged_parts;
 mod totals;
 mod withdrawals;
@@ -118,6 +119,8 @@ pub struct VenueState {
     operations: Operations,
     restoration: Restoration,
     attendance: Attendance,
+    #[serde(default)]
+    retention: retention::Retention,
     /// The time of the first [`Command::ReopenRequests`] since the phase became `closed`.
     first_reopening_at: Option<Timestamp>,
     /// See [`Command::RefuseRequests`].
@@ -153,6 +156,7 @@ impl Default for VenueState {
             operations: Operations::default(),
             restoration: Restoration::default(),
             attendance: Attendance::default(),
+            retention: Default::default(),
             first_reopening_at: None,
             min_admitted_deadline: Timestamp(0),
         }
@@ -226,10 +230,9 @@ impl VenueState {
             Command::BeginHistory { history_id, lossy_history_id, now } => {
                 self.begin_history(history_id, lossy_history_id, now)
             }
-            Command::AddRevocations(ref token_ids) => {
-                let new_ids = Vec::from_iter(token_ids.iter().copied().filter(|&id| self.revoked_token_ids.insert(id)));
-                self.suspend_renewal_for(&new_ids);
-            }
+            Command::AddRevocations(ref token_ids) => self.add_revocations(token_ids),
+            Command::ErasePhone(phone) => self.erase_phone(phone),
+            Command::BeginDay { now } => self.begin_day(now),
             Command::ConfirmRestore => self.operations.is_restore_unconfirmed = false,
             Command::WhileIdle { ref command, pauses_admission } => {
                 return self.apply_while_idle(command, pauses_admission);

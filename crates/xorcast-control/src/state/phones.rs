@@ -129,6 +129,16 @@ impl PhoneTable {
         Role(role as u32)
     }
 
+    pub(super) fn remove_phone(&mut self, phone: PhoneId) {
+        if let Some(mut entry) = self.entries.remove(&phone) {
+            self.role_counts.entry(entry.ticket_cell).and_modify(|counts| counts[entry.role.0 as usize] -= 1);
+            entry.set_records(
+                &mut self.holder_counts,
+                (0..entry.prefix_lengths.len() as Slot / 2).map(create_empty_record),
+            );
+        }
+    }
+
     /// Keeps new phones from taking the role of `phone` until it misses a match.
     pub(super) fn occupy_role(&mut self, phone: PhoneId) {
         if let Some(entry) = self.entries.get(&phone) {

@@ -24,6 +24,7 @@ mod renditions;
 mod reopening;
 mod requests;
 mod restoration;
+mod retention;
 mod retries;
 mod season;
 mod silent_phones;

@@ -8,6 +8,7 @@ mod catalog;
 mod committer;
 mod configuration;
 pub mod dashboard;
+mod erasure;
 mod error;
 mod exposition;
 mod handler;
@@ -43,6 +44,7 @@ pub async fn serve_api(context: Arc<Context>, listener: HttpsListener) -> io::Re
     let listener = listener.with_revisions(context.venue.write_revision.subscribe());
     tokio::select! {
         () = serve_http(listener, build_router(context.clone()), BaseRevision::new, std::future::pending()) => {}
+        never = crate::retention::compact_log_daily(&context) => match never {},
         result = dashboard::sample_cluster(&context) => return result,
     }
     Err(io::Error::other("the HTTP server has stopped"))
@@ -81,6 +83,7 @@ fn build_router(context: Arc<Context>) -> Router {
         ("/v1/takedowns", post(catalog::take_down_clips), Edit, Linearizable),
         ("/v1/forecast", patch(catalog::set_forecast), Edit, Linearizable),
         ("/v1/phones/{phone}", get(status::get_phone_placement), Operate, Linearizable),
+        ("/v1/phones/{phone}", delete(erasure::erase_phone), IssuePhoneTokens, Linearizable),
         ("/v1/phase", put(operations::set_phase), Operate, Linearizable),
         ("/v1/peering", put(operations::set_peering), Operate, Linearizable),
         ("/v1/cell-forecasts", get(requests::list_cell_forecasts), View, Linearizable),
@@ -89,7 +92,7 @@ fn build_router(context: Arc<Context>) -> Router {
         ("/v1/seats", put(operations::import_seats), Operate, Linearizable),
         ("/v1/tokens", get(tokens::list_tokens), Operate, Linearizable),
         ("/v1/tokens", post(tokens::issue_token), IssuePhoneTokens, Linearizable),
-        ("/v1/tokens/{token_id}", delete(tokens::revoke_token), Operate, Linearizable),
+        ("/v1/tokens/{token_id}", delete(tokens::revoke_token), IssuePhoneTokens, Linearizable),
         (xorcast_api::TOKEN_RENEWAL_PATH, get(tokens::get_renewal), Operate, Linearizable),
         (xorcast_api::TOKEN_RENEWAL_PATH, post(tokens::resume_renewal), Operate, Linearizable),
         ("/v1/config", get(configuration::get_config), View, Linearizable),

@@ -19,6 +19,7 @@ use super::committer::Committer;
 use super::error::HttpError;
 use super::handler::{ContextState, JsonResult, fetch_survey, wait_for_commit};
 use super::origins::{create_unobserved_error, list_unobserved_origins};
+use crate::context::Context;
 use crate::origin_tokens::TOKEN_REMEDY;
 
 #[derive(Deserialize)]
@@ -105,6 +106,17 @@ pub async fn list_tokens(State(context): ContextState) -> JsonResult<Vec<StaffTo
     Ok(Json(context.venue.read_state().list_valid_tokens(to_unix_seconds(get_timestamp()), &token_key)))
 }
 
+/// An issuer can act as any phone, so it may revoke any phone's token, also one from the issuer that it has replaced.
+async fn revoke_phone_token(context: &Context, committer: Committer, token_id: u64) -> JsonResult<Revocation> {
+    if !context.venue.read_state().is_phone_token(token_id) {
+        let cause = format!("token {token_id} is not known as a phone's, so only an operator can revoke it");
+        return Err(HttpError::new(StatusCode::FORBIDDEN, cause));
+    }
+    committer.audit_entry.describe_request(format!("revoke phone token {token_id}"));
+    let command = Command::RevokeToken { token_id, kept_token_ids: Vec::new(), keeps_phone_tokens: true };
+    committer.commit_command(command).await.map(|_| Json(Revocation { is_known: true, ..Revocation::default() }))
+}
+
 pub async fn revoke_token(
     State(context): ContextState,
     Extension(caller): Extension<Claims>,
@@ -112,6 +124,9 @@ pub async fn revoke_token(
     Path(token_id): Path<u64>,
     Query(RevocationQuery { keep_phone_tokens }): Query<RevocationQuery>,
 ) -> JsonResult<Revocation> {
+    if caller.require_scope(Scope::Operator).is_err() {
+        return revoke_phone_token(&context, committer, token_id).await;
+    }
     // An origin without a valid token cannot serve the requests that have been accepted.
     let survey = fetch_survey(&context.get_latest_config()).await?;
     let mut origin_tokens = Vec::from_iter(

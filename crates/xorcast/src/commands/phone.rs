@@ -34,6 +34,9 @@ pub struct Arguments {
     /// Holds the cache and the consent.
     #[arg(long, value_name = "DIRECTORY")]
     data_directory: PathBuf,
+    /// Delete the phone's files in the data directory, and exit.
+    #[arg(long)]
+    wipe: bool,
     /// The cell of the ticketed seat.
     #[arg(long, value_name = "CELL", default_value_t = 0)]
     ticket_cell: u32,
@@ -73,6 +76,10 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    if arguments.wipe {
+        let directory = &arguments.data_directory;
+        return xorcast_phone::wipe_data(directory).with_context(|| format!("cannot wipe {}", directory.display()));
+    }
     let mut builder = Builder::new_current_thread();
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     enable_heap_trimming(&mut builder);

@@ -20,6 +20,7 @@ pub fn convert_state(mut state: version4::State) -> VenueState {
     state.write_revisions.by_target.retain(|target, _| !matches!(target, version4::Target::Revocation { .. }));
     let mut converted = VenueState {
         command_level: Default::default(),
+        retention: Default::default(),
         issued_tokens: Default::default(),
         phase: transcode_value(state.phase),
         first_live_content: transcode_value(state.first_live_content),

@@ -15,6 +15,7 @@ mod moves;
 #[cfg(target_os = "linux")]
 mod one_address;
 mod peering;
+mod privacy;
 mod publishing;
 mod renewal;
 mod repeated_commands;

@@ -1,0 +1,108 @@
+//! The erasure and the expiry of phones' records (journal/personal-data.md).
+//!
+//! An erasure must outlast a restore from an earlier backup, without leaving the phone's ID anywhere. So each record
+//! has a random ID, and its erasure adds a marker of that ID to the revocations, which the origins keep through a restore.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use xorcast_proto::{PhoneId, Timestamp};
+
+use super::VenueState;
+
+/// Covers the break between two seasons. A phone that returns later only reports its cache again.
+const PHONE_RETENTION_DAYS: u32 = 180;
+const DAY: Duration = Duration::from_hours(24);
+/// It keeps an ID below 2^53, and differs from the mask of [`xorcast_api::get_phone_group_id`].
+const ERASURE_MASK: u64 = 0x0a_aaaa_aaaa_aaaa;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Retention {
+    /// Counts the days on which the cluster has run, so a wrong clock adds at most one.
+    day: u32,
+    /// `None` until the first phone has connected.
+    day_started_at: Option<Timestamp>,
+    /// The ID of each record, which is that of its first token, and the `day` of the phone's latest connection.
+    records: FxHashMap<PhoneId, (u64, u32)>,
+}
+
+impl VenueState {
+    /// Changes with each effective [`crate::Command::BeginDay`].
+    pub fn get_day(&self) -> u32 {
+        self.retention.day
+    }
+
+    pub fn is_day_over(&self, now: Timestamp) -> bool {
+        self.retention.day_started_at.is_some_and(|time| (now - time).max(time - now) >= DAY)
+    }
+
+    pub(super) fn begin_day(&mut self, now: Timestamp) {
+        if self.is_day_over(now) {
+            (self.retention.day, self.retention.day_started_at) = (self.retention.day + 1, Some(now));
+            let Retention { day, records, .. } = &mut self.retention;
+            // An enrolment can precede the record of its connection.
+            for &phone in self.phones.entries.keys() {
+                records.entry(phone).or_insert((self.attendance.get_token_id(phone).unwrap_or(0), *day));
+            }
+            let expired = records.iter().filter(|(_, (_, last_day))| *day - last_day > PHONE_RETENTION_DAYS);
+            let phones = expired.map(|(&phone, _)| phone).collect();
+            self.remove_phones(&phones);
+        }
+    }
+
+    pub(super) fn has_connected_today(&self, phone: PhoneId) -> bool {
+        self.retention.records.get(&phone).is_some_and(|&(_, day)| day == self.retention.day)
+    }
+
+    /// Call it before the attendance has `token_id`.
+    pub(super) fn renew_record(&mut self, now: Timestamp, phone: PhoneId, token_id: u64) {
+        self.retention.day_started_at.get_or_insert(now);
+        self.retention.records.insert(phone, (self.get_record_id(phone).unwrap_or(token_id), self.retention.day));
+    }
+
+    fn get_record_id(&self, phone: PhoneId) -> Option<u64> {
+        let record_id = self.retention.records.get(&phone).map(|&(record_id, _)| record_id);
+        record_id.filter(|&record_id| record_id != 0).or(self.attendance.get_token_id(phone))
+    }
+
+    pub fn has_phone_record(&self, phone: PhoneId) -> bool {
+        self.phones.entries.contains_key(&phone) || self.get_record_id(phone).is_some()
+    }
+
+    /// Also revokes the token of the phone's latest connection, with which it would enrol again at once.
+    pub(super) fn erase_phone(&mut self, phone: PhoneId) {
+        self.revoked_token_ids.extend(self.attendance.get_token_id(phone));
+        self.revoked_token_ids.extend(self.get_record_id(phone).map(|record_id| record_id ^ ERASURE_MASK));
+        self.remove_phones(&[phone].into());
+    }
+
+    /// Adds the revocations that the log has lost, and repeats the erasures among them.
+    pub(super) fn add_revocations(&mut self, ids: &[u64]) {
+        let mut new_ids = BTreeSet::from_iter(ids.iter().copied().filter(|&id| self.revoked_token_ids.insert(id)));
+        let phones = self.phones.entries.keys().chain(self.retention.records.keys()).copied();
+        let is_erased =
+            |&phone: &PhoneId| self.get_record_id(phone).is_some_and(|id| new_ids.remove(&(id ^ ERASURE_MASK)));
+        let erased_phones: BTreeSet<_> = phones.filter(is_erased).collect();
+        self.suspend_renewal_for(&Vec::from_iter(new_ids));
+        self.remove_phones(&erased_phones);
+    }
+
+    /// An open request of such a phone ends with its deadline, and the next day removes what it leaves.
+    fn remove_phones(&mut self, phones: &BTreeSet<PhoneId>) {
+        for &phone in phones {
+            self.phones.remove_phone(phone);
+            self.attendance.remove_phone(phone);
+            self.retention.records.remove(&phone);
+        }
+        let has_record =
+            |phone| self.phones.entries.contains_key(&phone) || self.retention.records.contains_key(&phone);
+        self.expired_requests.retain(|id, _| has_record(id.phone));
+        if !phones.is_empty() {
+            // Planners then read all of their phones' records again.
+            self.changed_phones.clear();
+            self.placement_revision += 1;
+        }
+    }
+}

@@ -1,0 +1,52 @@
+//! The erasure and the expiry of phones' records.
+
+use std::time::Duration;
+
+use xorcast_control::{Command, VenueState, encode_stored};
+use xorcast_proto::{CellId, PhoneId, Timestamp};
+
+const FAN: PhoneId = PhoneId(0x1122_3344_5566_7788);
+const OTHER_FAN: PhoneId = PhoneId(2);
+
+fn connect_phone(state: &mut VenueState, phone: PhoneId, token_id: u64) {
+    state.apply(&Command::Enrol { phone, ticket_cell: CellId(0), quota_bytes: 1, options: Default::default() });
+    if !state.is_attendance_recorded(phone, (token_id, None)) {
+        state.apply(&Command::RecordAttendance { now: Timestamp(0), phones: vec![(phone, (token_id, None))] });
+    }
+}
+
+fn has_fan_id(state: &VenueState) -> bool {
+    encode_stored(state).windows(8).any(|bytes| bytes == FAN.0.to_be_bytes())
+}
+
+#[test]
+fn erasure_leaves_no_id_and_is_repeated_on_a_backup_with_an_earlier_token() {
+    let mut state = VenueState::default();
+    connect_phone(&mut state, FAN, 10);
+    connect_phone(&mut state, OTHER_FAN, 20);
+    let mut backup = state.clone();
+    connect_phone(&mut state, FAN, 11);
+    state.apply(&Command::ErasePhone(FAN));
+    state.apply(&Command::RecordAttendance { now: Timestamp(0), phones: vec![(FAN, (11, None))] });
+    assert!(!has_fan_id(&state) && has_fan_id(&backup) && state.get_revoked_token_ids().contains(&11));
+
+    let revocations = Command::AddRevocations(state.get_revoked_token_ids().iter().copied().collect());
+    backup.apply(&revocations);
+    assert!(!has_fan_id(&backup) && backup.count_enrolled_phones() == 1);
+    connect_phone(&mut backup, FAN, 12);
+    backup.apply(&revocations);
+    assert!(backup.has_phone_record(FAN), "a fan who has returned stays");
+}
+
+#[test]
+fn record_expires_after_180_days_of_absence_and_not_by_a_step_of_the_clock() {
+    let (mut state, mut now) = (VenueState::default(), Timestamp(0));
+    connect_phone(&mut state, FAN, 10);
+    for day in 0..=180 {
+        assert!(has_fan_id(&state), "{day}");
+        connect_phone(&mut state, OTHER_FAN, 20);
+        now += Duration::from_hours(if day == 5 { 24 * 1000 } else { 24 });
+        (0..2).for_each(|_| _ = state.apply(&Command::BeginDay { now }));
+    }
+    assert!(!has_fan_id(&state) && state.count_enrolled_phones() == 1);
+}

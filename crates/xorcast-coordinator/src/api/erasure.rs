@@ -1,0 +1,33 @@
+//! The handler that erases a fan.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::{Path, State};
+use xorcast_api::Erasure;
+use xorcast_control::Command;
+use xorcast_proto::PhoneId;
+
+use super::committer::Committer;
+use super::handler::{ContextState, JsonResult};
+use crate::attendance::wait_for_attendance;
+
+/// A revoked phone's connections close within 1 s. Until then, it can enrol again.
+const DISCONNECTION_DELAY: Duration = Duration::from_millis(1500);
+
+pub async fn erase_phone(
+    State(context): ContextState,
+    committer: Committer,
+    Path(phone): Path<PhoneId>,
+) -> JsonResult<Erasure> {
+    committer.audit_entry.describe_request("erase the phone".to_owned());
+    // The erasure revokes the token of the recorded connection.
+    wait_for_attendance(&context).await;
+    let had_record = context.venue.read_state().has_phone_record(phone);
+    committer.commit_command(Command::ErasePhone(phone)).await?;
+    if had_record {
+        tokio::time::sleep(DISCONNECTION_DELAY).await;
+        committer.commit_command(Command::ErasePhone(phone)).await?;
+    }
+    Ok(Json(Erasure { had_record }))
+}

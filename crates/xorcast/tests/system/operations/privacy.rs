@@ -1,0 +1,40 @@
+//! What the app and its back end can delete.
+
+use super::run_cluster_script;
+
+#[tokio::test]
+async fn issuer_revokes_and_erases_and_a_restore_erases_again() {
+    run_cluster_script(
+        r#"
+        start_hosts
+        publish_clip goal
+        xorcast token issue phone-issuer > issuer.token
+        for name in phone unused; do xorcast token issue phone --phone-id 7 --token-file issuer.token > $name.token; done
+        xorcast token revoke --file unused.token --token-file issuer.token
+        xorcast token issue viewer > viewer.token
+        for file in viewer.token secrets/operator.token; do
+            expect_error 'only an operator can revoke it' xorcast token revoke --file $file --token-file issuer.token
+        done
+        has_record() { call_api ${replica_urls[0]}/v1/phones/7; }
+        start_phone --no-radio
+        wait_until 'has_record | grep prefix_length'
+        xorcast readiness
+        xorcast backup earlier.backup
+
+        xorcast erase --phone-id 7 --token-file issuer.token | grep -x 'Erased phone 7.'
+        expect_error 404 has_record
+        wait_until 'grep -i revoked phone.events'
+        xorcast erase --phone-id 7 --token-file issuer.token | grep 'no record'
+        touch phone/photo.jpg
+        expect_error 'cannot wipe' xorcast phone --wipe --data-directory phone
+        stop_process $phone_pid
+        xorcast phone --wipe --data-directory phone
+        [[ $(ls -A phone) == photo.jpg ]]
+
+        restore_replicas earlier.backup --accept-data-loss
+        wait_until 'xorcast phase placement --token-file recovery.token'
+        wait_until 'has_record 2>&1 | grep 404'
+        "#,
+    )
+    .await;
+}
