@@ -1,6 +1,7 @@
 //! The bodies of the catalog's endpoints. The replicated log stores the requests.
 
 use bytes::Bytes;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use xorcast_proto::{
     ClipError, ContentId, Hash, MAX_METADATA_BYTES, Manifest, MediaType, Signed, validate_subtitles, validate_title,
@@ -11,7 +12,7 @@ use crate::{ClipMetadata, ClipTime, Subtitles};
 /// The path at which an origin takes encoding hashes, restarts their retention times, and returns those that it stores.
 pub const RETENTION_PATH: &str = "/v1/retention";
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Publication {
     pub clip_id: String,
@@ -23,11 +24,15 @@ pub struct Publication {
     #[serde(default)]
     pub details: ClipDetails,
     #[serde(default)]
+    #[schemars(with = "crate::expected_version::JsonVersion")]
     pub expected_version: crate::ExpectedVersion,
 }
 
+/// An origin's endpoint for a publication in one request.
+pub const PUBLICATIONS_PATH: &str = "/v1/publications/{clip_id}";
+
 /// The query of a publication in one request, whose body is the file. The fields are the command's options.
-#[derive(Clone, Debug, Default, Deserialize)]
+#[derive(Clone, Debug, Default, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct UploadQuery {
     pub title: Option<String>,
@@ -46,14 +51,14 @@ pub struct UploadQuery {
 }
 
 /// The response to a publication in one request.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct UploadResult {
     pub clip: Clip,
     pub warnings: Vec<String>,
 }
 
 /// The query of a request that is one of several, which commit all of their clips or none.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct BatchPart {
     /// Random, and equal in all parts.
@@ -89,7 +94,7 @@ impl Overrides {
 }
 
 /// A change to a stored version.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ClipUpdate {
     pub clip_id: String,
@@ -103,7 +108,7 @@ pub struct ClipUpdate {
 }
 
 /// `None` changes nothing. A new version inherits the title, the poster, the metadata and the times.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct ClipDetails {
     pub media_type: Option<MediaType>,
@@ -143,15 +148,16 @@ impl ClipDetails {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Poster {
     pub media_type: MediaType,
     #[serde(with = "base64_in_json")]
+    #[schemars(with = "String")]
     pub data: Bytes,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct LowRendition {
     pub manifest: Signed<Manifest>,
@@ -160,16 +166,18 @@ pub struct LowRendition {
 }
 
 /// The current version of a clip.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Clip {
     pub clip_id: String,
     pub version: u32,
     pub content: ContentId,
     pub size_bytes: u64,
     #[serde(with = "hex")]
+    #[schemars(with = "String")]
     pub clip_hash: Hash,
     /// The name of the clip at the origins. It equals `clip_hash` if the clip has no segments.
     #[serde(with = "hex")]
+    #[schemars(with = "String")]
     pub encoding_hash: Hash,
     pub forecast_weight: f64,
     /// The fraction of the clip that the allocation assigns to a phone with the typical quota.
@@ -198,7 +206,7 @@ pub struct Clip {
     pub is_embargoed: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Forecast {
     pub clip_id: String,

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::{Map, Value};
 use xorcast_proto::Timestamp;
@@ -107,11 +108,16 @@ impl<'de> Deserialize<'de> for ClipMetadata {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Subtitles {
     /// A BCP 47 tag.
     pub language: String,
     /// A WebVTT file.
     pub text: String,
+}
+
+xorcast_proto::define_schemas! {
+    ClipTime => {"type": "string", "description": "A time in RFC 3339, or `none`."},
+    ClipMetadata => {"type": "object"},
 }

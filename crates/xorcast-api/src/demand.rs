@@ -1,10 +1,11 @@
 //! The bodies of `/v1/demand`, `/v1/matches` and `/v1/cell-forecasts`.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use xorcast_proto::CellId;
 
 /// Phones in one match. Each counts once, under its best outcome, so the last three add up to the first.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ViewerCounts {
     pub requested_count: u64,
     pub original_count: u64,
@@ -12,7 +13,7 @@ pub struct ViewerCounts {
     pub refused_count: u64,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct ClipDemand {
     pub clip_id: String,
     /// The clip has not been taken down.
@@ -34,7 +35,7 @@ pub struct ClipDemand {
 pub const MAX_CELL_FORECAST_COUNT: usize = 16;
 
 /// Replaces a clip's weight in one cell. It has the scale of the venue's weights, which the cell's other clips keep.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CellForecast {
     pub cell: CellId,
@@ -42,7 +43,7 @@ pub struct CellForecast {
     pub forecast_weight: f64,
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct DemandQuery {
     /// Selects the last match that has ended.
@@ -53,7 +54,7 @@ pub struct DemandQuery {
     pub match_number: Option<u64>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct MatchSummary {
     /// Counted from 1.
     pub number: u64,

@@ -17,13 +17,14 @@ pub enum ExpectedVersion {
     Contents(ContentId, Option<ContentId>),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize, Deserialize, schemars::JsonSchema)]
+#[schemars(rename = "ExpectedVersion")]
 #[serde(
     untagged,
     deny_unknown_fields,
     expecting = "expected a version number, or an object with `taken_down` or `content`"
 )]
-enum JsonVersion {
+pub(crate) enum JsonVersion {
     Current(Option<u32>),
     TakenDown { taken_down: u32 },
     Contents { content: ContentId, low_content: Option<ContentId> },

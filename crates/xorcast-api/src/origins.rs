@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use xorcast_proto::{ContentId, Hash};
 
@@ -17,17 +18,18 @@ pub const REVOKED_TOKENS_PATH: &str = "/v1/revoked-tokens";
 pub const ORIGIN_REVOCATIONS_PATH: &str = "/v1/origin-revocations";
 
 /// A file that every origin must hold.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct OriginClip {
     pub clip_id: String,
     pub content: ContentId,
     #[serde(with = "hex")]
+    #[schemars(with = "String")]
     pub encoding_hash: Hash,
     pub size_bytes: u64,
     pub forecast_weight: f64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct OriginReport {
     pub origin_index: u8,
     /// The files of the catalog that are absent or damaged on this origin.
@@ -35,7 +37,7 @@ pub struct OriginReport {
 }
 
 /// The committed view of one origin.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct OriginStatus {
     /// Some replica receives the origin's reports.
     pub is_alive: bool,

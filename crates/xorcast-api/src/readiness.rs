@@ -1,11 +1,12 @@
 //! Which clips the phones of each cell could rebuild without the origin.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use xorcast_proto::CellId;
 
 /// Computed from the committed records of the phones that have a ticket for each cell. A cell can rebuild a clip if
 /// the expected number of distinct pieces on its sharers reaches 99% of the clip's source piece count.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Readiness {
     pub clip_count: usize,
     pub forecast_refusal_share: f64,
@@ -15,7 +16,7 @@ pub struct Readiness {
     pub cells: Vec<CellReadiness>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct CellReadiness {
     pub cell: CellId,
     pub enrolled_phone_count: usize,
@@ -23,7 +24,7 @@ pub struct CellReadiness {
     pub at_tolerated_refusals: Coverage,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Coverage {
     pub rebuildable_clip_count: usize,
     /// The share of the forecast requests that are for those clips.

@@ -1,5 +1,6 @@
 //! The bodies of the requests that issue, list and revoke tokens.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use xorcast_proto::{CellId, PhoneId};
 
@@ -11,7 +12,7 @@ pub fn get_phone_group_id(issuer_id: u64) -> u64 {
     issuer_id ^ ((1 << f64::MANTISSA_DIGITS) - 1)
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
 #[cfg_attr(feature = "client", derive(clap::ValueEnum))]
 pub enum TokenScope {
@@ -31,7 +32,7 @@ pub enum TokenScope {
     Backup,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct TokenRequest {
     pub scope: TokenScope,
@@ -42,7 +43,7 @@ pub struct TokenRequest {
     pub seat: Option<String>,
 }
 
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct IssuedToken {
     pub token: String,
     pub token_id: u64,
@@ -51,7 +52,7 @@ pub struct IssuedToken {
 }
 
 /// A token of any scope but `phone` that the API has issued.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct StaffToken {
     pub token_id: u64,
     pub scope: TokenScope,
@@ -62,7 +63,7 @@ pub struct StaffToken {
 }
 
 /// The staff tokens that a revoked token has issued, directly or through others.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Revocation {
     /// The ID is that of a token that is listed, has been issued recently, has connected, or has issued such a token.
     /// Another ID is revoked too, but it can be mistyped.
@@ -74,7 +75,7 @@ pub struct Revocation {
 }
 
 /// The response to the erasure of a phone.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Erasure {
     /// It is false for a mistyped ID, and for a repeated request.
     pub had_record: bool,
@@ -83,7 +84,7 @@ pub struct Erasure {
 pub const TOKEN_RENEWAL_PATH: &str = "/v1/token-renewal";
 
 /// Whether a key rotation renews the phone tokens from before release 0.4.0, which name no issuer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct TokenRenewal {
     /// A token that can have issued them has been revoked, and no operator has resumed the renewal since.
     pub is_suspended: bool,

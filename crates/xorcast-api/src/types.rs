@@ -1,5 +1,6 @@
 //! Request and response bodies.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use xorcast_proto::{CellId, Holding, PhoneId, ReplicaIndex, Role, Timestamp};
 
@@ -11,7 +12,7 @@ pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 pub const CONFIRMED_HEADER: &str = "xorcast-confirmed";
 
 /// The phase of the match.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
 #[cfg_attr(feature = "client", derive(clap::ValueEnum))]
 pub enum Phase {
@@ -34,7 +35,7 @@ impl Phase {
 }
 
 /// The body of every response with a status of 400 or above.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct ErrorBody {
     pub error: String,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -42,7 +43,7 @@ pub struct ErrorBody {
 }
 
 /// Identifies an error that a program can act on. Its message can change.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ErrorCode {
     /// A clip is not as [`crate::Publication::expected_version`] states.
@@ -59,7 +60,7 @@ pub enum ErrorCode {
 }
 
 /// One replica's view of the cluster. The replica answers without a majority, so the counts can lag.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Status {
     pub replica: ReplicaIndex,
     /// The replica has caught up with the replicated state and serves phones.
@@ -108,7 +109,7 @@ pub struct Status {
     pub archive_lags: Vec<Option<u64>>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ServerVersion {
     /// The program's version.
     pub version: String,
@@ -117,7 +118,7 @@ pub struct ServerVersion {
 }
 
 /// A fault that needs an operator. Each text is one sentence without its period.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Problem {
     pub summary: String,
     pub remedy: String,
@@ -145,7 +146,7 @@ pub fn merge_problems<'a>(statuses: impl IntoIterator<Item = &'a Status>) -> Vec
     problems
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ReplicaStatus {
     pub replica: ReplicaIndex,
     /// Heartbeats pass in both directions between this replica and the one that answers.
@@ -153,7 +154,7 @@ pub struct ReplicaStatus {
 }
 
 /// What an origin enforces.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct OriginPolicy {
     /// A policy with a higher index is newer.
     pub applied_log_index: u64,
@@ -164,7 +165,7 @@ pub struct OriginPolicy {
 }
 
 /// Committed placement over all enrolled phones.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct PlacementProgress {
     pub allocation_revision: u64,
     /// The allocation reflects the current catalog and forecast.
@@ -182,7 +183,7 @@ pub struct PlacementProgress {
 }
 
 /// One phone's committed enrolment and placement records.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct PhonePlacement {
     pub phone: PhoneId,
     pub ticket_cell: CellId,
@@ -193,7 +194,7 @@ pub struct PhonePlacement {
     pub holdings: Vec<Holding>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct SeatImport {
     /// Indexed by cell.
     pub seat_counts: Vec<usize>,

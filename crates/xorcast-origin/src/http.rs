@@ -63,7 +63,7 @@ pub fn build_router(context: Arc<Context>, token: &xorcast_net::Token) -> Router
         .route(RETENTION_PATH, post(restart_retention).layer(DefaultBodyLimit::max(MAX_HASH_LIST_BYTES)))
         .route(INSPECTIONS_PATH, post(post_inspections).layer(DefaultBodyLimit::max(2 * MAX_HASH_LIST_BYTES)))
         .route(xorcast_api::COPIES_PATH, post(crate::retained_clips::copy_files))
-        .route("/v1/publications/{*clip_id}", put(crate::publication::publish_body))
+        .route(&xorcast_api::PUBLICATIONS_PATH.replace('{', "{*"), put(crate::publication::publish_body))
         .route_layer(from_fn_with_state(context.clone(), abort_at_revocation))
         .route(UPLOAD_CHECK_PATH, get(upload::check_editor))
         .route(STORED_FILES_PATH, get(list_stored_files))

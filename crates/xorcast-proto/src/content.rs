@@ -207,7 +207,7 @@ pub struct AssignmentEntry {
 }
 
 /// The pieces of one clip version that a phone has verified and synced: a prefix of its role's list, less exceptions.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, schemars::JsonSchema)]
 pub struct Holding {
     #[n(0)]
     pub content: ContentId,

@@ -21,6 +21,7 @@ mod piece_set;
 mod play;
 mod release;
 mod report;
+mod schema;
 mod segment;
 mod signed;
 mod succession;

@@ -31,6 +31,19 @@ pub enum Permission {
     ServeOrigin,
 }
 
+impl Permission {
+    /// Returns the least scope that has this permission.
+    pub fn get_scope_name(self) -> &'static str {
+        match self {
+            Self::Monitor | Self::View => "viewer",
+            Self::Edit => "editor",
+            Self::IssuePhoneTokens => "phone-issuer",
+            Self::Operate | Self::Export => "operator",
+            Self::ServeOrigin => "origin",
+        }
+    }
+}
+
 /// How current the replica's state must be.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Consistency {

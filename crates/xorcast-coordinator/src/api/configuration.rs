@@ -42,7 +42,7 @@ pub async fn get_config(State(context): ContextState) -> Result<String, HttpErro
     Ok(get_committed_config(&context)?.to_toml())
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, schemars::JsonSchema)]
 pub struct ChangeQuery {
     /// The request fails if another has committed the same configuration.
     #[serde(default)]
@@ -184,7 +184,7 @@ async fn check_trust(context: Arc<Context>, current: &ClusterConfig, next: Clust
     query_state(context, move |_, state| check_manifests(state, &next)).await?.0.map_err(HttpError::for_invalid_input)
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, schemars::JsonSchema)]
 pub struct ManifestQuery {
     /// Without it, the response has all manifests.
     first_content: Option<ContentId>,

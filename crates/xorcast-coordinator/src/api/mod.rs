@@ -12,6 +12,7 @@ mod erasure;
 mod error;
 mod exposition;
 mod handler;
+mod openapi;
 mod operations;
 mod origins;
 mod radios;
@@ -30,12 +31,13 @@ use std::sync::Arc;
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::middleware::{Next, from_fn_with_state, map_response};
-use axum::routing::{delete, get, patch, post, put};
+use axum::routing;
 use xorcast_api::MAX_BODY_BYTES;
 use xorcast_net::{HttpsListener, classify_request, serve_http};
 
 use self::access::{Consistency, Permission, check_access};
 use self::committer::{BaseRevision, advance_base_revision};
+use self::openapi::{DocumentBuilder, OPENAPI_PATH, delete, get, omit_endpoint, patch, post, put};
 use crate::context::Context;
 
 pub async fn serve_api(context: Arc<Context>, listener: HttpsListener) -> io::Result<Infallible> {
@@ -63,17 +65,22 @@ fn build_router(context: Arc<Context>) -> Router {
     use Consistency::{Any, CaughtUp, Linearizable};
     use Permission::{Edit, Export, IssuePhoneTokens, Monitor, Operate, ServeOrigin, View};
     let routes = [
-        ("/metrics", get(exposition::get_metrics), Monitor, Any),
-        ("/v1/replica-status", get(status::get_status), Monitor, Any),
-        (dashboard::STATISTICS_PATH, get(dashboard::get_statistics), Monitor, Any),
-        (xorcast_api::DASHBOARD_PATH, get(dashboard::get_page), View, CaughtUp),
+        ("/metrics", omit_endpoint(routing::get(exposition::get_metrics)), Monitor, Any),
+        ("/v1/replica-status", omit_endpoint(routing::get(status::get_status)), Monitor, Any),
+        (dashboard::STATISTICS_PATH, omit_endpoint(routing::get(dashboard::get_statistics)), Monitor, Any),
+        (xorcast_api::DASHBOARD_PATH, omit_endpoint(routing::get(dashboard::get_page)), View, CaughtUp),
         ("/v1/readiness", get(status::get_cell_readiness), View, Linearizable),
-        (crate::attendance::ATTENDANCE_PATH, get(status::commit_attendance), View, Linearizable),
+        (
+            crate::attendance::ATTENDANCE_PATH,
+            omit_endpoint(routing::get(status::commit_attendance)),
+            View,
+            Linearizable,
+        ),
         ("/v1/status", get(status::get_status), Monitor, CaughtUp),
         ("/v1/placement", get(status::get_placement_progress), View, Linearizable),
         ("/v1/demand", get(requests::list_demand), View, Linearizable),
         ("/v1/matches", get(requests::list_matches), View, Linearizable),
-        ("/v1/request-counts", get(requests::list_request_counts), View, Linearizable),
+        ("/v1/request-counts", omit_endpoint(routing::get(requests::list_request_counts)), View, Linearizable),
         ("/v1/clips", get(catalog::list_clips), View, Linearizable),
         ("/v1/clips", post(catalog::publish_clips), Edit, Linearizable),
         ("/v1/clips", patch(catalog::update_clips), Edit, Linearizable),
@@ -100,21 +107,38 @@ fn build_router(context: Arc<Context>) -> Router {
         ("/v1/manifests", get(configuration::list_manifests), Edit, Linearizable),
         ("/v1/manifests", patch(configuration::replace_signatures), Operate, Linearizable),
         ("/v1/backup", get(operations::create_backup), Export, Linearizable),
-        ("/v1/origin-policy", get(status::get_origin_policy), View, CaughtUp),
-        ("/v1/origin-clips", get(origins::list_origin_clips), View, Linearizable),
-        ("/v1/origin-reports", post(origins::record_origin_report), ServeOrigin, CaughtUp),
-        (xorcast_api::LOG_PATH, post(archive::answer_pull), ServeOrigin, Any),
-        (xorcast_api::ORIGIN_REVOCATIONS_PATH, post(archive::add_revocations), ServeOrigin, Linearizable),
-        (xorcast_api::ORIGIN_SHARES_PATH, post(status::vote_on_origin_shares), ServeOrigin, Any),
+        ("/v1/origin-policy", omit_endpoint(routing::get(status::get_origin_policy)), View, CaughtUp),
+        ("/v1/origin-clips", omit_endpoint(routing::get(origins::list_origin_clips)), View, Linearizable),
+        ("/v1/origin-reports", omit_endpoint(routing::post(origins::record_origin_report)), ServeOrigin, CaughtUp),
+        (xorcast_api::LOG_PATH, omit_endpoint(routing::post(archive::answer_pull)), ServeOrigin, Any),
+        (
+            xorcast_api::ORIGIN_REVOCATIONS_PATH,
+            omit_endpoint(routing::post(archive::add_revocations)),
+            ServeOrigin,
+            Linearizable,
+        ),
+        (
+            xorcast_api::ORIGIN_SHARES_PATH,
+            omit_endpoint(routing::post(status::vote_on_origin_shares)),
+            ServeOrigin,
+            Any,
+        ),
     ];
-    let mut router = Router::new().route("/healthz", get("ok\n")).route("/readyz", get(status::check_readiness));
-    router = router.route(xorcast_net::NODE_REPORT_PATH, get(configuration::get_node_report));
-    router = router.route(xorcast_net::REVOCATIONS_PATH, get(radios::list_revoked_ids));
-    for (path, handler, permission, consistency) in routes {
+    let mut router =
+        Router::new().route("/healthz", routing::get("ok\n")).route("/readyz", routing::get(status::check_readiness));
+    router = router.route(xorcast_net::NODE_REPORT_PATH, routing::get(configuration::get_node_report));
+    router = router.route(xorcast_net::REVOCATIONS_PATH, routing::get(radios::list_revoked_ids));
+    let mut document = DocumentBuilder::new();
+    for (path, endpoint, permission, consistency) in routes {
+        document.add_operation(path, &endpoint, permission.get_scope_name());
         let access_layer = from_fn_with_state((context.clone(), permission, consistency), check_access);
-        router = router.route(path, handler.route_layer(access_layer));
+        router = router.route(path, endpoint.router.route_layer(access_layer));
     }
+    let build_document = document.finish_document();
+    let get_document =
+        async move |State(context): State<Arc<Context>>| axum::Json(build_document(&context.get_latest_config()));
     router
+        .route(OPENAPI_PATH, routing::get(get_document))
         .layer(from_fn_with_state(context.clone(), classify_connection))
         .layer(axum::middleware::from_fn(dashboard::accept_basic_authentication))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))

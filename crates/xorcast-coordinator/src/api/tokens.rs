@@ -22,7 +22,7 @@ use super::origins::{create_unobserved_error, list_unobserved_origins};
 use crate::context::Context;
 use crate::origin_tokens::TOKEN_REMEDY;
 
-#[derive(Deserialize)]
+#[derive(Deserialize, schemars::JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RevocationQuery {
     #[serde(default)]

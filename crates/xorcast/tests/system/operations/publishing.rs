@@ -70,3 +70,18 @@ async fn file_url_pipe_and_request_body_give_one_clip_with_generated_files() {
     let listed = &catalog["clips"][1];
     assert_eq!((&listed["metadata"], &listed["subtitles"][0]["language"]), (&json!({"team": "home"}), &json!("de")));
 }
+
+#[tokio::test]
+async fn openapi_document_has_the_handlers_types_and_no_dangling_reference() {
+    let script = r#"start_cluster; echo "RESULT $(curl -fsS --cacert ca.pem ${replica_urls[0]}/v1/openapi.json)""#;
+    let document = list_results(&run_cluster_script(script).await).remove(0);
+    for reference in document.to_string().split("\"$ref\":\"#").skip(1) {
+        assert!(document.pointer(reference.split('"').next().unwrap()).is_some(), "{reference}");
+    }
+    let body = &document["paths"]["/v1/clips"]["post"]["requestBody"]["content"]["application/json"];
+    assert_eq!(body["schema"]["items"]["$ref"], "#/components/schemas/Publication");
+    assert!(document["components"]["schemas"]["ClipDetails"]["properties"]["expires_at"].is_object());
+    let upload = &document["paths"]["/v1/publications/{clip_id}"];
+    assert_eq!(upload["servers"].as_array().unwrap().len(), 2);
+    assert!(upload["put"]["parameters"].as_array().unwrap().iter().any(|parameter| parameter["name"] == "title"));
+}
