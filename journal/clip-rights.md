@@ -21,6 +21,8 @@ None of these was built. An embargoed clip with an expiry has a *placeholder* in
 An offline phone is no sender. It evicts without a majority's record, and its first report after the reconnection is a full one.
 It removes the clip from its listing last, because after a crash only the listing names the pieces.
 
+**An embargo is no evidence of low demand.** The first version counted the venue's viewers against a clip that nobody could request, so a match would have shrunk exactly the clip that was placed ahead. Its sample now begins with the embargo's end.
+
 **Times outlast a takedown.** Editors repeat `clip publish clips/`, which would bring every expired clip back.
 
 ## CSV

@@ -94,6 +94,7 @@ impl VenueState {
         if !self.has_due_clip_times(now) {
             return Ok(());
         }
+        self.catalog.embargo_revision += 1;
         for clip in self.catalog.clips.values_mut() {
             clip.availability.is_embargoed &= !clip.availability.is_embargo_over(now);
         }

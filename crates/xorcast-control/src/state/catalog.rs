@@ -69,6 +69,9 @@ pub(super) struct Catalog {
     pub(super) min_version: u32,
     /// Counts the changes that call for a new allocation.
     pub(super) revision: u64,
+    /// Counts the changes of embargoes.
+    #[serde(default)]
+    pub(super) embargo_revision: u64,
     /// Over the current originals.
     pub(super) weight_sum: f64,
     #[serde(default)]
@@ -202,6 +205,7 @@ impl Catalog {
         {
             self.set_file(clip_id, Rendition::Low, manifest, *media_type);
         }
+        self.embargo_revision += u64::from(details.available_from.is_some());
         let clip = self.get_clip_mut(clip_id);
         clip.named_type = details.named_type.or(clip.named_type);
         if let Some(title) = &details.title {

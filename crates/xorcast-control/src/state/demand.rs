@@ -74,6 +74,8 @@ struct ClipEntry {
     sample_start: Option<u64>,
     /// The venue's viewers before that, while the clip was published.
     earlier_sample_count: u64,
+    #[serde(default)]
+    is_embargoed: bool,
 }
 
 impl ClipEntry {
@@ -153,13 +155,19 @@ impl Demand {
 
     /// Starts the sample of each published clip, and ends that of each other one. Call it before counting viewers.
     pub(super) fn follow_catalog(&mut self, catalog: &Catalog) {
-        if self.catalog_revision.replace(catalog.revision) == Some(catalog.revision) {
+        let revision = catalog.revision + catalog.embargo_revision;
+        if self.catalog_revision.replace(revision) == Some(revision) {
             return;
         }
         catalog.list_current().for_each(|entry| _ = self.clips.entry(entry.clip_id.clone()).or_default());
         for (clip_id, clip) in &mut self.clips {
             clip.earlier_sample_count = clip.count_samples(self.tally);
-            clip.sample_start = catalog.get_current(clip_id).map(|_| self.tally.total_count);
+            // Nobody can request an embargoed clip, which says nothing about its popularity.
+            if std::mem::replace(&mut clip.is_embargoed, catalog.is_embargoed(clip_id)) && !clip.is_embargoed {
+                (clip.tally, clip.publication_tally) = (Tally::default(), Some(self.tally));
+            }
+            clip.sample_start =
+                catalog.get_current(clip_id).filter(|_| !clip.is_embargoed).map(|_| self.tally.total_count);
         }
     }
 
@@ -177,6 +185,9 @@ impl Demand {
     /// Corrects `forecast_share` by the older viewers, and that result by the recent ones.
     pub(super) fn estimate_share(&self, clip_id: &str, forecast_share: f64) -> f64 {
         let clip = self.clips.get(clip_id);
+        if clip.is_some_and(|clip| clip.is_embargoed) {
+            return forecast_share;
+        }
         let publication_tally = clip.and_then(|clip| clip.publication_tally);
         let new_clip_share = NEW_CLIP_SHARE.min(ALL_NEW_CLIPS_SHARE / self.new_clip_count as f64);
         let prior_share = publication_tally.map_or(forecast_share, |_| forecast_share.max(new_clip_share));

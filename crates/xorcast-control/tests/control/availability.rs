@@ -72,3 +72,31 @@ fn times_outlast_a_new_version_and_a_takedown() {
     publish_clip(&mut state, 21, 2, [Some(10), Some(30)]).unwrap();
     assert!(!state.list_clips()[0].is_embargoed, "an embargo that is over does not begin again");
 }
+
+#[test]
+fn viewers_during_an_embargo_do_not_lower_the_demand_for_its_clip() {
+    let mut state = VenueState::default();
+    publish_clip(&mut state, 1, 1, [Some(10), None]).unwrap();
+    state.apply(&Command::Publish(vec![create_publication("other", 2, None)]));
+    state.apply(&Command::SetPhase(xorcast_control::Phase::Live));
+    let report_viewers = |state: &mut VenueState, tags: std::ops::Range<u64>| {
+        let build_report = |tag| xorcast_control::AnonymousReport {
+            report_tag: tag,
+            viewer_tag: tag,
+            clip_id: Some("other".into()),
+            cell: Default::default(),
+            stage: xorcast_proto::RequestStage::Accepted(xorcast_proto::Rendition::Original),
+            requested_at: Timestamp(2),
+        };
+        state.apply(&Command::RecordRequests {
+            replica: Default::default(),
+            now: Timestamp(2),
+            reports: tags.map(build_report).collect(),
+        });
+        state.estimate_demand_share("secret")
+    };
+    assert_eq!(report_viewers(&mut state, 0..500), 0.5);
+    state.apply(&Command::ApplyClipTimes { now: Timestamp(10) });
+    assert!(report_viewers(&mut state, 500..501) > 0.35);
+    assert!(report_viewers(&mut state, 501..1000) < 0.1);
+}
