@@ -50,4 +50,4 @@ sharers checks each one every 0.65 s. Asking with every order gains 0.2 points, 
 
 ## Still open
 
-Announcements of the allocation and the catalog, and a standby's probes before a move back, still reach suspended phones: one message per change.
+Announcements reach a suspended phone until its replicas [disconnect it](suspended-connections.md).
