@@ -42,6 +42,8 @@ pub struct Envelope {
     pub(crate) piece_bytes: f64,
     pub(crate) cell_count: u32,
     pub(crate) outage_count: u32,
+    /// The tolerated stall of a radio if the origin must make up for it, and otherwise 0.
+    pub(crate) radio_stall_s: f64,
     pub(crate) moving_share: f64,
     /// The share of the deadline that remains after the takeovers.
     pub(crate) usable_time_share: f64,
@@ -69,12 +71,14 @@ impl Envelope {
         let surviving_share = sharing_share * (1.0 - parameters.tolerated_sharer_loss);
         let sufficient_share = if surviving_share > 0.0 { surviving_share } else { sharing_share };
         let cell_count = parameters.cell_count;
+        let outage_count = if is_peering { parameters.tolerated_cell_outages.min(cell_count) } else { 0 };
         Self {
             origin_share_rate: limit_to_whole_pieces(to_bytes_per_second(parameters.origin_mbit_s) / piece_bytes)
                 / f64::from(cell_count),
             piece_bytes,
             cell_count,
-            outage_count: if is_peering { parameters.tolerated_cell_outages.min(cell_count) } else { 0 },
+            outage_count,
+            radio_stall_s: if outage_count > 0 { parameters.tolerated_stall_s } else { 0.0 },
             moving_share: if is_peering && cell_count > 1 { parameters.tolerated_moving_share } else { 0.0 },
             usable_time_share: get_usable_time_s(parameters.deadline_s).max(0.0) / parameters.deadline_s,
             bus_goodput: to_bytes_per_second(parameters.bus_mbit_s) / piece_bytes * (1.0 - parameters.bus_loss),

@@ -154,12 +154,19 @@ impl Envelope {
             sharer_count: state.sharer_count as u32,
             has_failed,
         };
+        let count_undeliverable = |schedule: &Vec<Work>| schedule.iter().map(|work| work.undeliverable_count).sum();
+        let mut undeliverable_counts = schedules.each_ref().map(count_undeliverable);
+        // The outage reserve makes up for a stalled radio only as far as the links carry it.
+        if self.radio_stall_s > 0.0 && demands.iter().any(|demand| demand.link_deficit > 0.0) {
+            let extra_time_s = state.conditions.extra_time_s - self.radio_stall_s;
+            let stalled =
+                compute_schedule(self, Conditions { extra_time_s, ..state.conditions }, Scenario::Nominal, demands);
+            undeliverable_counts[Scenario::Nominal as usize] = count_undeliverable(&stalled);
+        }
         Assessment {
             load,
             moving_count: moves.iter().map(|work| work.moving_count).sum(),
-            undeliverable_counts: schedules
-                .each_ref()
-                .map(|schedule| schedule.iter().map(|work| work.undeliverable_count).sum()),
+            undeliverable_counts,
             origin_counts: schedules.each_ref().map(|schedule| schedule.iter().map(|work| work.origin_count).sum()),
         }
     }
