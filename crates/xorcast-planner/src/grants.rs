@@ -98,6 +98,9 @@ impl GrantIssuer {
             let (window, used_count) = match work.class {
                 // The link sets the pace, and admission has booked its rate.
                 Class::Deadline if work.is_link_bound => (f64::INFINITY, 0.0),
+                Class::Deadline if work.is_starting_playback => {
+                    (share_rate.max(deadline_rate) * GRANT_TIME_S, self.open.count_covered(now, cell, work, true))
+                }
                 Class::Deadline if self.advance_count > max_advance_count => continue,
                 Class::Deadline => (
                     (work.piece_count / work.time_left_s.max(1.0)).min(deadline_rate),
@@ -290,6 +293,7 @@ impl GrantIssuer {
             Class::Spare => (Priority::Spare, now + PREEMPTIBLE_LIFETIME.mul_f64((1.0 - cell.refused_share).max(0.5))),
         };
         self.next_serial += 1;
+        cell.phones.first_granted_at.get_or_insert(now);
         let grant = Grant {
             phone: cell.phones[phone].id,
             serial: GrantSerial(self.next_serial),
@@ -314,6 +318,7 @@ impl GrantIssuer {
             due_at,
             deadline,
             request_deadline,
+            is_overtaken: false,
         });
     }
 }
@@ -327,7 +332,7 @@ fn should_wait_for_own_link(now: Timestamp, cell: &Cell, work: &OriginWork) -> b
     work.is_relayed
         && cell.clips[request.clip].requesters.len() == 1
         && match work.class {
-            Class::Deadline => is_measuring && work.time_left_s > MIN_WAITING_TIME_S,
+            Class::Deadline => is_measuring && !work.is_starting_playback && work.time_left_s > MIN_WAITING_TIME_S,
             Class::Playback => false,
             Class::Spare => is_measuring || work.time_left_s > MIN_WAITING_TIME_S,
         }

@@ -66,19 +66,16 @@ impl Cell {
 
     /// Returns how many pieces to leave to the link of `request` within `time_s`, if the bus and relays can replace it.
     pub fn count_reliable_pieces(&self, request: &Request, time_s: f64) -> f64 {
+        let is_recent = |time| self.refreshed_at.seconds_since(time) < OUTCOME_TIME_S;
         let rate = match (self.phones[request.phone].downlink_bytes_per_second, self.phones.get_slow_downlink_rates()) {
             _ if request.has_failed_grant => 0.0,
+            // A burst would otherwise overbook the bus before the cell's first measurement.
+            (None, None) if self.phones.first_granted_at.is_some_and(is_recent) => 0.0,
             (None, Some([_, rate])) if time_s < MIN_UNMEASURED_TIME_S => self.to_piece_rate(rate),
             _ => self.estimate_piece_rate(request.phone),
         };
         // The link can have the grant ahead that has measured it.
         (rate * time_s - MIN_GRANT_PIECES).max(0.0)
-    }
-
-    /// Returns whether an unmeasured link of the cell could need more than [`OUTCOME_TIME_S`] for its first grant.
-    pub fn has_slow_links(&self) -> bool {
-        let is_slow = |[_, rate]: [u64; 2]| self.to_piece_rate(rate) * OUTCOME_TIME_S < MIN_GRANT_PIECES;
-        self.phones.get_slow_downlink_rates().is_some_and(is_slow)
     }
 
     fn to_piece_rate(&self, bytes_per_second: u64) -> f64 {

@@ -30,6 +30,8 @@ pub struct OpenGrant {
     pub due_at: Timestamp,
     pub deadline: Timestamp,
     pub request_deadline: Timestamp,
+    /// Whether a later and less urgent grant has delivered pieces, so that this one does not wait for the origin.
+    pub is_overtaken: bool,
 }
 
 impl OpenGrant {
@@ -51,7 +53,7 @@ impl OpenGrant {
         let time_s = OUTCOME_TIME_S + link.round_trip.as_secs_f64();
         match link.piece_rate {
             Some(rate) => self.pieces.len() as f64 > rate * time_s,
-            None => self.is_overdue(now - (HANDSHAKE_ROUND_TRIPS + 2) * link.round_trip) && cell.has_slow_links(),
+            None => self.is_overtaken && self.is_overdue(now - (HANDSHAKE_ROUND_TRIPS + 2) * link.round_trip),
         }
     }
 
@@ -198,6 +200,9 @@ impl OpenGrants {
         };
         let grant = self.grants.swap_remove(index);
         let (fetched, unfetched) = grant.pieces.split_at(grant.pieces.len().min(fetched_count as usize));
+        for other in self.grants.iter_mut().filter(|other| other.issued_at < grant.issued_at && !fetched.is_empty()) {
+            other.is_overtaken |= (other.work.class, other.deadline) <= (grant.work.class, grant.deadline);
+        }
         // A preemptible grant also fails on a healthy link, when the origin is busy.
         if grant.work.class == Class::Deadline && fetched.is_empty() {
             cell.phones.start_relay_backoff(now, phone);

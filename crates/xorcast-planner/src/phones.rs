@@ -24,6 +24,8 @@ const RELAY_BACKOFF: Duration = Duration::from_secs(30);
 /// The frames of a sender whose round trip exceeds the cell's median by more arrive after they have counted as lost.
 const MAX_EXTRA_ROUND_TRIP: Duration = Duration::from_millis(250);
 const QUANTILE_INTERVAL: Duration = Duration::from_millis(250);
+/// With fewer measured links, the quantiles of the rates are lower in proportion.
+const MIN_RATE_SAMPLES: usize = 10;
 /// Phone sets grow in steps of this many words, because each step copies every holder matrix.
 const GROWTH_WORDS: usize = bits::BLOCK_WORDS;
 
@@ -69,6 +71,8 @@ pub struct PhoneTable {
     /// The lowest decile and the lowest percentile of the measured rates, at the same time.
     slow_downlink_rates: Option<[u64; 2]>,
     quantiles_updated_at: Timestamp,
+    /// When this planner issued its first grant, which measures a link.
+    pub first_granted_at: Option<Timestamp>,
 }
 
 impl Default for PhoneTable {
@@ -87,6 +91,7 @@ impl Default for PhoneTable {
             median_round_trip: Duration::ZERO,
             slow_downlink_rates: None,
             quantiles_updated_at: Timestamp(0),
+            first_granted_at: None,
         }
     }
 }
@@ -153,6 +158,9 @@ impl PhoneTable {
 
     pub fn update_phone(&mut self, now: Timestamp, id: PhoneId, status: &PhoneStatus) -> PhoneSlot {
         let is_consenting = status.is_sharing && status.has_radio;
+        if self.slow_downlink_rates.is_none() && status.downlink_bytes_per_second.is_some() {
+            self.quantiles_updated_at = Timestamp(0);
+        }
         // A status can have been delayed, so it can only end a lease.
         let previous = self.find_slot(id).filter(|_| is_consenting).map(|slot| &self.phones[slot]);
         let phone = Phone {
@@ -230,8 +238,10 @@ impl PhoneTable {
         }
         let mut rates = Vec::from_iter(self.phones.iter().filter_map(|(_, phone)| phone.downlink_bytes_per_second));
         let indexes = [rates.len() / 10, rates.len() / 100];
-        self.slow_downlink_rates =
-            (!rates.is_empty()).then(|| indexes.map(|index| *rates.select_nth_unstable(index).1));
+        // The lowest of a few rates is far above the decile.
+        let sample_count = rates.len().min(MIN_RATE_SAMPLES) as u64;
+        let get_rate = |index| *rates.select_nth_unstable(index).1 / MIN_RATE_SAMPLES as u64 * sample_count;
+        self.slow_downlink_rates = (sample_count > 0).then(|| indexes.map(get_rate));
         let mut round_trips = Vec::from_iter(self.phones.iter().map(|(_, phone)| phone.round_trip));
         let median = *round_trips.select_nth_unstable(self.phones.len() / 2).1;
         let min_limit = median.min(self.median_round_trip) + MAX_EXTRA_ROUND_TRIP;

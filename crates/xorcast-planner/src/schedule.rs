@@ -46,6 +46,10 @@ pub const OUTCOME_TIME_S: f64 = PREEMPTIBLE_LIFETIME.as_secs_f64() + GRANT_TIME_
 pub const MIN_GRANT_PIECES: f64 = 8.0;
 /// The pieces that a sharer loss would leave to the origin may exceed their even pace by this factor.
 const MAX_PACE_LAG: f64 = 1.6;
+/// A smaller difference of two piece counts is no work.
+const ROUNDING_ERROR: f64 = 1e-6;
+/// The segments that decide when playback starts. They are about 5% of a clip of 60 s.
+const STARTUP_SEGMENT_COUNT: usize = 2;
 /// Work is bound by its link from this share of what the link carries in time.
 const LINK_BOUND_SHARE: f64 = 0.95;
 /// A round serves at least this many transmissions of a tight playback time, because each obligation costs a ranking.
@@ -86,6 +90,9 @@ pub struct OriginWork {
     pub is_link_required: bool,
     /// Whether the phone's link cannot carry more than this work in time, so that each moment of an idle link is lost.
     pub is_link_bound: bool,
+    /// Whether it is booked work that the start of playback waits for. The origin serves rescues in deadline order, so
+    /// issuing it ahead of its pace delays no earlier deadline.
+    pub is_starting_playback: bool,
     /// Time until the origin must have sent them.
     pub time_left_s: f64,
     /// The airtime that relayed pieces need after that.
@@ -158,8 +165,8 @@ impl CellSchedule {
         }
         origin_work.extend(list_early_work(&envelope, clock, &sort_by_due_time(&by_deadline)));
         if envelope.origin_share_rate > 0.0 {
-            let position = origin_work.partition_point(|work| work.class < Class::Spare);
-            origin_work.splice(position..position, list_probes(&demands, backlog_share > PACING_BACKLOG_SHARE));
+            origin_work.extend(list_probes(&demands, backlog_share > PACING_BACKLOG_SHARE));
+            origin_work.sort_by_key(|work| work.class);
         }
         let steps = by_deadline.iter().filter(|_| origin_load != OriginLoad::Slack).filter_map(|demand| {
             let peak_count = cell.requests[demand.request].segments[demand.segment].peak_exposed_count;
@@ -247,6 +254,7 @@ fn count_deliverable_overflow((work, demand): (&Work, &Demand)) -> f64 {
 }
 
 /// Lists a small grant for each request whose link is unknown, and which may need it. Its pieces are due last.
+/// Only a shortfall makes it as urgent as a player's pieces.
 fn list_probes(demands: &[Demand], is_bus_loaded: bool) -> impl Iterator<Item = OriginWork> {
     let is_unmeasured = |demand: &&Demand| !demand.is_link_measured;
     let demands = Vec::from_iter(demands.iter().filter(is_unmeasured).copied());
@@ -255,12 +263,13 @@ fn list_probes(demands: &[Demand], is_bus_loaded: bool) -> impl Iterator<Item = 
         let is_needed = is_bus_loaded || parts.iter().any(|part| part.shortfall_after_loss > 0.0);
         (is_needed && last.piece_count >= MIN_GRANT_PIECES).then_some(OriginWork {
             part: last.into(),
-            class: Class::Playback,
+            class: if last.shortfall > 0.0 { Class::Playback } else { Class::Spare },
             piece_count: MIN_GRANT_PIECES,
             is_relayed: false,
             is_shortfall: last.shortfall > 0.0,
             is_link_required: false,
             is_link_bound: false,
+            is_starting_playback: false,
             time_left_s: OUTCOME_TIME_S,
             airtime_s: 0.0,
             total_count: 0.0,
@@ -281,7 +290,7 @@ fn list_origin_work(
         let has_time = class != Class::Deadline || demand.time_left_s > MIN_RELAY_TIME_S || demand.link_deficit > 0.0;
         let (relayed_count, direct_count) = match has_time && demand.is_reachable {
             true if demand.is_shortfall_relayed => ((demand.shortfall - overflow_count).max(0.0), overflow_count),
-            true if demand.count_relayed_pieces() >= (demand.shortfall / 2.0).clamp(f64::EPSILON, 1.0) => {
+            true if demand.count_relayed_pieces() >= (demand.shortfall / 2.0).clamp(ROUNDING_ERROR, 1.0) => {
                 let relayed_count = demand.count_relayed_pieces();
                 ((relayed_count - overflow_count).max(0.0), overflow_count + demand.shortfall - relayed_count)
             }
@@ -293,7 +302,7 @@ fn list_origin_work(
         let is_link_bound = class == Class::Deadline
             && demand.link_deficit > 0.0
             && direct_count >= LINK_BOUND_SHARE * (demand.piece_count - demand.link_deficit)
-            && (overflow_count > 0.0 || !demand.is_reachable);
+            && ((overflow_count > 0.0 && demand.is_link_measured) || !demand.is_reachable);
         for (piece_count, is_relayed) in [(relayed_count, true), (direct_count, false)] {
             let airtime_s = f64::from(is_relayed) * relayed_sum / conditions.bus_rate;
             let (part, is_shortfall, time_left_s) =
@@ -306,11 +315,16 @@ fn list_origin_work(
                 is_shortfall,
                 is_link_required: !demand.is_reachable,
                 is_link_bound,
+                is_starting_playback: class == Class::Deadline
+                    && demand.is_reachable
+                    && overflow_count == 0.0
+                    && demand.segment < STARTUP_SEGMENT_COUNT
+                    && demand.due_in_s < OUTCOME_TIME_S.min(demand.time_left_s / 2.0),
                 time_left_s,
                 airtime_s,
                 total_count,
             };
-            works.extend((piece_count > 0.0).then_some(work));
+            works.extend((piece_count > ROUNDING_ERROR).then_some(work));
         }
     }
     works
@@ -366,6 +380,7 @@ fn list_costly_work(cell: &Cell, demands: &[Demand]) -> impl Iterator<Item = Ori
             is_shortfall: false,
             is_link_required: false,
             is_link_bound: false,
+            is_starting_playback: false,
             time_left_s: f64::INFINITY,
             airtime_s: 0.0,
             total_count: 0.0,
