@@ -2,6 +2,7 @@
 
 mod control;
 mod delayed_orders;
+mod downlink;
 mod downloads;
 mod fetches;
 mod job_results;
@@ -59,6 +60,8 @@ pub struct Phone {
     side_information: SideInformation,
     decode_rate: DecodeRate,
     link_meter: LinkMeter,
+    /// While a request needs the link, no poster is requested before this time.
+    next_poster_at: Timestamp,
     last_id: u64,
     last_serial: RequestSerial,
 }
@@ -82,6 +85,7 @@ impl Phone {
             prefetches: Prefetches::default(),
             retained: RetainedPieces::default(),
             side_information: SideInformation::default(),
+            next_poster_at: Timestamp::default(),
             last_id: 0,
             last_serial: RequestSerial::default(),
         }

@@ -196,30 +196,6 @@ impl Phone {
         Some(1.0 - f64::from(download.sum_deficits()) / f64::from(download.manifest.payload.source_piece_count))
     }
 
-    /// Returns whether other transfers must leave the phone's link to an accepted request. That holds while the request
-    /// waits for a reachable origin before its deadline, unless its mean rate would complete it in half of its time.
-    /// A play is behind from the playback time of a segment that is not decoded.
-    pub fn needs_downlink(&self, now: Timestamp) -> bool {
-        let is_behind = |request: &AcceptedRequest, download: &Download| {
-            if request.acceptance.payload.play.is_some() {
-                let next = request.deadlines.find_next_deadline(download).map(|next| request.deadline + next.delay);
-                return next.is_some_and(|deadline| now < deadline && deadline <= now + self.config.deadline);
-            }
-            let remaining_fraction = (request.deadline - now).div_duration_f64(self.config.deadline);
-            now < request.deadline
-                && self
-                    .get_received_fraction(request.id)
-                    .is_some_and(|fraction| fraction < 2.0 * (1.0 - remaining_fraction))
-        };
-        let is_fetching = |download: &&Download| {
-            !download.are_origins_unreachable && self.fetcher.list_fetches(download.content).next().is_some()
-        };
-        self.downloads.iter().filter(is_fetching).any(|download| {
-            let mut requests = self.accepted_requests.iter().filter(|request| request.content == download.content);
-            requests.any(|request| is_behind(request, download))
-        })
-    }
-
     pub fn count_open_requests(&self) -> usize {
         self.undecided_requests.len() + self.accepted_requests.len()
     }

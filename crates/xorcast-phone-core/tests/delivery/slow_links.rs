@@ -102,7 +102,34 @@ fn grant_ends_when_every_origin_stays_silent() {
     }
 }
 
-/// journal/bugs/own-fill-delays-request.md
+/// journal/bugs/posters-delay-accepted-request.md
+#[test]
+fn posters_get_what_the_fetches_for_a_deadline_leave_of_the_measured_link() {
+    // The link's pieces per second, the priority of 20 open pieces, and the posters' pieces per second.
+    for (link_rate, priority, expected_rate) in
+        [(20, Priority::Rescue, 4), (30, Priority::Rescue, 10), (20, Priority::Spare, 20)]
+    {
+        let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 20));
+        let piece_bytes = clip.manifest.payload.geometry.piece_bytes();
+        let try_reserve =
+            |fixture: &mut Fixture| fixture.apply_input(|phone, now, _| phone.try_reserve_downlink(now, piece_bytes));
+        fixture.apply_input(|phone, now, outputs| {
+            phone.record_transfer(now, link_rate * piece_bytes, Duration::from_secs(1), outputs)
+        });
+        fixture.start_download(1, &clip);
+        fixture.advance_time(STEP);
+        assert!((0..100).all(|_| try_reserve(&mut fixture)), "the request has no fetch");
+        fixture.send_message(0, clip.build_fetch(5, priority, (0..20).collect()));
+        let reserve_next = |_: &u32| {
+            fixture.advance_time(STEP);
+            fixture.send_response(0, OriginResponse::Keepalive);
+            try_reserve(&mut fixture)
+        };
+        assert_eq!((0..100).filter(reserve_next).count(), expected_rate, "{link_rate} pieces/s, {priority:?}");
+    }
+}
+
+/// journal/bugs/slow-downlink-gets-duplicates.md
 #[test]
 fn request_needs_the_downlink_only_while_its_fetch_is_behind() {
     let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 20));

@@ -2,7 +2,7 @@
 //! Subtitles are stored, fetched and counted as posters are.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,6 +22,7 @@ const MAX_IN_FLIGHT_BYTES: usize = 4 * MAX_POSTER_BYTES;
 const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(4);
 /// A read tries each connected replica, and gives up only after this many attempts.
 const MIN_ATTEMPT_COUNT: usize = 3;
+const DOWNLINK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const PREFETCH_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 /// The storage for posters is reserved in these steps, so that few changes of the catalog change the cache's quota.
 pub(crate) const RESERVATION_STEP_BYTES: u64 = 1 << 20;
@@ -30,6 +31,8 @@ pub(super) struct PosterRequests {
     receivers: Mutex<BTreeMap<Hash, Vec<oneshot::Sender<Bytes>>>>,
     in_flight_bytes: Arc<Semaphore>,
     next_request_at: Mutex<Instant>,
+    /// Returns whether the link has room for this many bytes now, and takes that room.
+    try_reserve_downlink: OnceLock<Box<dyn Fn(u64) -> bool + Send + Sync>>,
 }
 
 impl Default for PosterRequests {
@@ -38,6 +41,7 @@ impl Default for PosterRequests {
             receivers: Mutex::default(),
             in_flight_bytes: Semaphore::new(MAX_IN_FLIGHT_BYTES).into(),
             next_request_at: Mutex::new(Instant::now()),
+            try_reserve_downlink: OnceLock::new(),
         }
     }
 }
@@ -86,6 +90,11 @@ impl Catalog {
         let data = self.fetch_poster(file).await?;
         _ = self.0.store.save_poster(file.hash, data.clone()).await;
         Ok(data)
+    }
+
+    /// Makes each request for a poster wait until `try_reserve_downlink` accepts its size.
+    pub(crate) fn set_downlink_limit(&self, try_reserve_downlink: impl Fn(u64) -> bool + Send + Sync + 'static) {
+        self.0.poster_requests.try_reserve_downlink.get_or_init(|| Box::new(try_reserve_downlink));
     }
 
     /// Returns the part of the quota that the listing's posters take.
@@ -146,6 +155,9 @@ impl Catalog {
         let requests = &self.0.poster_requests;
         let size_bytes = poster.size_bytes.min(MAX_POSTER_BYTES as u32);
         let permit = Arc::new(requests.in_flight_bytes.clone().acquire_many_owned(size_bytes).await);
+        while requests.try_reserve_downlink.get().is_some_and(|try_reserve| !try_reserve(size_bytes.into())) {
+            tokio::time::sleep(DOWNLINK_POLL_INTERVAL).await;
+        }
         let attempt_count = self.0.replicas.borrow().count_links().max(MIN_ATTEMPT_COUNT);
         let first_selector = self.0.replicas.borrow().get_selector();
         for selector in first_selector..first_selector + attempt_count {
@@ -281,13 +293,17 @@ mod tests {
         driver
     }
 
-    /// Open bug: journal/bugs/posters-delay-accepted-request.md
+    /// journal/bugs/posters-delay-accepted-request.md
     #[tokio::test]
-    #[should_panic(expected = "known bug: posters take the link from an accepted request")]
     async fn posters_leave_the_link_to_an_accepted_request() {
         const POSTER_COUNT: usize = 16;
         let (directory, data) = (tempfile::tempdir().unwrap(), Bytes::from(vec![0; MAX_POSTER_BYTES]));
-        let catalog = &start_fetch(directory.path(), POSTER_COUNT * data.len()).await.catalog;
+        let driver = start_fetch(directory.path(), POSTER_COUNT * data.len()).await;
+        // The clip needs 12 s of this link.
+        driver.update_delivery(|delivery, now, outputs| {
+            delivery.record_transfer(now, (POSTER_COUNT * data.len()) as u64, Duration::from_secs(12), outputs)
+        });
+        let catalog = &driver.catalog;
         let poster = ListedPoster { hash: hash_bytes(&data), size_bytes: data.len() as u32, ..POSTER };
         let mut reader = connect_replica(catalog);
         let answer_requests = async {
@@ -301,6 +317,6 @@ mod tests {
             result = tokio::time::timeout(Duration::from_secs(15), fetch_posters) => matches!(result, Ok(Ok(_))),
             () = answer_requests => panic!("the replica's connection has ended"),
         };
-        assert!(!are_all_fetched, "known bug: posters take the link from an accepted request");
+        assert!(!are_all_fetched, "the posters have taken the link from an accepted request");
     }
 }

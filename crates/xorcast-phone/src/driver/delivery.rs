@@ -211,6 +211,16 @@ impl Driver {
         move || driver.upgrade().is_some_and(|driver| driver.delivery.lock().machine.needs_downlink(get_timestamp()))
     }
 
+    /// Returns a function that takes room for a poster on the link, if the accepted requests leave any.
+    pub(super) fn build_poster_limit(self: &Arc<Self>) -> impl Fn(u64) -> bool + Send + Sync + use<> {
+        let driver = Arc::downgrade(self);
+        move |byte_count| {
+            let try_reserve =
+                |driver: Arc<Self>| driver.delivery.lock().machine.try_reserve_downlink(get_timestamp(), byte_count);
+            driver.upgrade().is_none_or(try_reserve)
+        }
+    }
+
     pub fn prefetch_clip(&self, clip_id: &str) {
         self.connection_demands.send_replace(());
         self.update_delivery(|delivery, now, outputs| delivery.prefetch_clip(now, clip_id.to_owned(), outputs));

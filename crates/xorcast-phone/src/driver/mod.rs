@@ -173,6 +173,7 @@ impl Driver {
         driver.apply_settings(|current| *current = settings);
         let quota_driver = driver.clone();
         let reserve_bytes = move |poster_bytes| quota_driver.update_quota(|quota| quota.poster_bytes = poster_bytes);
+        driver.catalog.set_downlink_limit(driver.build_poster_limit());
         driver.update_quota(|quota| quota.reserve_unused_bytes(driver.catalog.count_reserved_bytes()));
         let (phase_driver, (phase_sender, is_match_live)) = (driver.clone(), watch::channel(true));
         let set_live = move |is_live| {
