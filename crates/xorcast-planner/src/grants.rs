@@ -102,10 +102,14 @@ impl GrantIssuer {
                     (share_rate.max(deadline_rate) * GRANT_TIME_S, self.open.count_covered(now, cell, work, true))
                 }
                 Class::Deadline if self.advance_count > max_advance_count => continue,
-                Class::Deadline => (
-                    (work.piece_count / work.time_left_s.max(1.0)).min(deadline_rate),
-                    self.open.count_covered(now, cell, work, true),
-                ),
+                Class::Deadline => {
+                    // A distant phone's next grant follows two round trips after its last one.
+                    let round_trip = cell.get_link(cell.requests[work.part.request].phone).round_trip;
+                    let window_s =
+                        (f64::from(!work.is_relayed) * 2.0 * round_trip.as_secs_f64() + GRANT_TIME_S).max(1.0);
+                    let rate = (work.piece_count / work.time_left_s.max(1.0)).min(deadline_rate);
+                    (rate * window_s, self.open.count_covered(now, cell, work, true))
+                }
                 class => {
                     let rate = rates[class as usize].max(share_rate);
                     (rate * GRANT_TIME_S, self.open.count_due_pieces(now, cell, class, due_at))
