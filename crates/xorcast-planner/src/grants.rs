@@ -200,7 +200,7 @@ impl GrantIssuer {
     ) -> Option<Fetcher> {
         let slot = work.part.request;
         let request @ &Request { clip, allowances, .. } = &cell.requests[slot];
-        let time_s = (work.time_left_s / 2.0).max(GRANT_TIME_S / 2.0);
+        let time_s = (f64::from(!work.is_starting_playback) * work.time_left_s).max(GRANT_TIME_S) / 2.0;
         let is_link_sufficient = work.piece_count <= cell.count_reliable_pieces(request, time_s);
         if allowances.relay <= 0 || (is_link_sufficient && iterate_waiting_requests(cell, work.part).count() <= 1) {
             return Some(Fetcher::Requester(slot));
