@@ -1,10 +1,10 @@
 # Poster reads make an accepted request late
 
-State: open
+State: fixed
 
 An independent model tester (clients) found it on real processes. On a link of 3 Mbit/s, a request for 3 MB took 32 s instead of 8.5 s while the app scrolled a feed of 29 kB posters.
 
-**Cause.** `Catalog::fetch_poster` does not yield to requests.
+**Cause.** `Catalog::fetch_poster` did not yield to requests.
 
 **Failed attempt.** No poster was requested while `Phone::needs_downlink` held: an accepted request has an open fetch, and its mean rate would not complete it in half of its time. The request then took 10.4 s instead of 30.9 s.
 An independent model tester (phones) found two regressions in plain use, so it was undone:
@@ -18,4 +18,8 @@ Without it, the same scripts play 13.9 s and read each poster within 0.03 s. Ano
 
 **Kept from it.** An abandoned read counts against the limit of 256 KiB in flight until its response or its timeout.
 
-**Tests.** `posters_leave_the_link_to_an_accepted_request` is expected to fail, and passed with the attempt. `abandoned_poster_counts_as_in_flight_until_its_response` covers the part that was kept.
+**Fix.** `phone/downlink.rs` divides the link. While a request is behind, posters get the measured rate less the pieces that are on order for deadlines, and at least a fifth of it.
+An unmeasured link limits nothing, and a fast one has room, which avoids the second regression. Posters are paced and never stopped, which bounds the first. The testers' scripts were not run again.
+
+**Tests.** `posters_leave_the_link_to_an_accepted_request` was the expected failure, and now has a measured link. `posters_get_what_the_fetches_for_a_deadline_leave_of_the_measured_link` checks the rates,
+and `abandoned_poster_counts_as_in_flight_until_its_response` the part that was kept.
