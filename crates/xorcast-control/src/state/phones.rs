@@ -130,7 +130,8 @@ impl PhoneTable {
     }
 
     pub(super) fn remove_phone(&mut self, phone: PhoneId) {
-        if let Some(mut entry) = self.entries.remove(&phone) {
+        if let std::collections::hash_map::Entry::Occupied(occupied) = self.entries.entry(phone) {
+            let mut entry = occupied.remove();
             self.role_counts.entry(entry.ticket_cell).and_modify(|counts| counts[entry.role.0 as usize] -= 1);
             entry.set_records(
                 &mut self.holder_counts,
