@@ -11,6 +11,7 @@ mod limiter;
 mod link;
 mod origin;
 mod queue;
+mod read_ahead;
 mod selection;
 mod shares;
 mod source;
@@ -19,6 +20,7 @@ mod transfer;
 pub use authorization::{VerifiedFill, VerifiedRequest, verify_fill, verify_request};
 pub use origin::{CONNECTION_WINDOW_BYTES, Origin, OriginConfig, OriginOutput};
 pub use queue::{ConnectionId, MAX_FETCHES_PER_CONNECTION, MAX_QUEUED_FETCHES};
+pub use read_ahead::ChunkRead;
 pub use shares::{
     MIN_SHARE_REQUEST_INTERVAL, SHARE_COUNT, SHARE_REQUEST_INTERVAL, ShareRequest, ShareVote, ShareVoter,
     VOTE_DURATION, Voter,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use xorcast_proto::timing::ORIGIN_KEEPALIVE_INTERVAL;
+use xorcast_proto::timing::{ORIGIN_KEEPALIVE_INTERVAL, ORIGIN_TIMEOUT};
 use xorcast_proto::{
     FetchRejection, Geometry, OriginResponse, Priority, Timestamp, VenueParameters, to_bytes_per_second,
 };
@@ -14,6 +14,7 @@ use crate::authorization::{Action, Allowances, AuthorizedFetch};
 use crate::limiter::RateLimiter;
 use crate::link::LinkQueue;
 use crate::queue::{Entry, FetchKey, TransferQueue};
+use crate::read_ahead::ReadAhead;
 use crate::shares::{CapShares, Demand};
 use crate::transfer::{KEEPALIVE_BYTES, MAX_READ_BYTES, Transfer, count_wire_bytes};
 use crate::{ClipPieces, ConnectionId, PieceSource, ShareRequest, ShareVote, VerifiedFill, VerifiedRequest, Voter};
@@ -100,6 +101,7 @@ pub struct Origin<S: PieceSource> {
     config: OriginConfig,
     source: S,
     queue: TransferQueue<S::Clip>,
+    read_ahead: ReadAhead,
     is_placement: bool,
     /// Empty unless `is_placement`.
     link: LinkQueue,
@@ -122,6 +124,7 @@ impl<S: PieceSource> Origin<S> {
         let mut origin = Self {
             source,
             queue: TransferQueue::new(config.connection_window_bytes),
+            read_ahead: ReadAhead::default(),
             is_placement: false,
             link: LinkQueue::default(),
             allowances: Allowances::default(),
@@ -336,15 +339,53 @@ impl<S: PieceSource> Origin<S> {
             if self.shares.is_overdue(now) {
                 self.redirect_phones();
             }
+            if self.config.origin_count > 1 {
+                self.reject_stalled_fetches(now);
+            }
             self.schedule_keepalives(now);
         }
         let output_count = outputs.len();
+        self.request_chunks(now);
         self.next_send = self.send_messages(now, outputs).err();
+        if outputs.len() > output_count {
+            self.request_chunks(now);
+        }
         let capped_bytes = outputs[output_count..].iter().map(OriginOutput::charged_bytes).sum();
         self.link.record_capped_bytes(now, &self.config, capped_bytes);
         if !self.queue.has_sendable_fetch() {
             self.link.permit_writes(&self.config, outputs);
         }
+    }
+
+    fn request_chunks(&mut self, now: Timestamp) {
+        let rate = self.share_limiter.get_rate();
+        if !S::IS_BLOCKING || rate <= 0.0 {
+            return;
+        }
+        let limits = (rate, self.shares.budget.get_max_chunk_bytes(rate));
+        self.read_ahead.request_chunks(now, &mut self.queue, &mut self.source, limits);
+    }
+
+    /// The phones then try another origin, as they would after that much silence.
+    fn reject_stalled_fetches(&mut self, now: Timestamp) {
+        for key in self.read_ahead.get_next_keys().to_vec() {
+            let transfer = self.queue.get_sendable_transfer(key);
+            if transfer.is_some_and(|transfer| transfer.pending_chunks.is_stalled(now - ORIGIN_TIMEOUT)) {
+                self.reject_fetch(key, FetchRejection::Unavailable);
+            }
+        }
+    }
+
+    /// Returns the transfer to serve next. A fill waits for the fetches, also while their reads are pending.
+    fn select_transfer(&self, max_chunk_bytes: u64) -> Option<FetchKey> {
+        if !S::IS_BLOCKING || !self.queue.has_sendable_fetch() {
+            return self.queue.get_first_key();
+        }
+        let is_ready = |transfer: &Transfer<S::Clip>| {
+            transfer.pending_chunks.is_first_ready() && !transfer.has_oversized_chunk(max_chunk_bytes)
+        };
+        let mut keys = self.read_ahead.get_next_keys().iter().copied();
+        keys.find(|&key| self.queue.get_sendable_transfer(key).is_some_and(is_ready))
     }
 
     fn update_limiters(&mut self, now: Timestamp) {
@@ -450,7 +491,7 @@ impl<S: PieceSource> Origin<S> {
             if read_bytes >= MAX_READ_BYTES {
                 return Err(now);
             }
-            let first = if rate > 0.0 { self.queue.get_first() } else { None };
+            let first = if rate > 0.0 { self.select_transfer(max_chunk_bytes) } else { None };
             if let Some(&((connection, id), reason)) = self.rejections.front()
                 && (self.is_rejection_next || first.is_none())
             {
@@ -460,7 +501,8 @@ impl<S: PieceSource> Origin<S> {
                 self.is_rejection_next = false;
                 continue;
             }
-            let Some((key, transfer)) = first else { return Ok(()) };
+            let Some(key) = first else { return Ok(()) };
+            let Some(Entry::Ready(transfer)) = self.queue.get_entry(key) else { unreachable!("{key:?} is sendable") };
             if transfer.is_expired(now) {
                 self.reject_fetch(key, FetchRejection::Expired);
                 continue;

@@ -122,25 +122,35 @@ impl<C: ClipPieces> TransferQueue<C> {
         self.sendable.first_key_value().is_some_and(|(&(priority, ..), _)| priority < Priority::Fill)
     }
 
-    /// Returns the transfer to serve next.
-    pub fn get_first(&mut self) -> Option<(FetchKey, &mut Transfer<C>)> {
-        let key = *self.sendable.first_key_value()?.1;
-        let Some(Entry::Ready(transfer)) = self.get_entry(key) else { unreachable!("{key:?} is sendable") };
-        Some((key, transfer))
+    pub fn get_first_key(&self) -> Option<FetchKey> {
+        self.sendable.first_key_value().map(|(_, &key)| key)
     }
 
-    /// Returns the priority and the deadline of each transfer in service order, with the bytes that fit its connection's window.
-    pub fn list_sendable_bytes(&self) -> impl Iterator<Item = (Priority, Timestamp, u64)> {
+    pub fn get_sendable_transfer(&self, key: FetchKey) -> Option<&Transfer<C>> {
+        match self.connections.get(&key.0)?.entries.get(&key.1)? {
+            (Some(rank), Entry::Ready(transfer)) if self.sendable.contains_key(rank) => Some(transfer),
+            _ => None,
+        }
+    }
+
+    /// Returns each transfer in service order, with the bytes that fit its connection's window.
+    pub fn list_sendable_transfers(&self) -> impl Iterator<Item = (FetchKey, &Transfer<C>, u64)> {
         let mut free_bytes_by_connection = FxHashMap::default();
-        self.sendable.iter().map(move |(&(priority, deadline, ..), (connection, id))| {
-            let state = &self.connections[connection];
-            let Entry::Ready(transfer) = &state.entries[id].1 else { unreachable!("fetch {id} is sendable") };
+        self.sendable.values().map(move |&(connection, id)| {
+            let state = &self.connections[&connection];
+            let Entry::Ready(transfer) = &state.entries[&id].1 else { unreachable!("fetch {id} is sendable") };
             let get_free_bytes = || self.window_bytes.map_or(u64::MAX, |bytes| bytes - state.unflushed_bytes);
             let free_bytes = free_bytes_by_connection.entry(connection).or_insert_with(get_free_bytes);
             let byte_count = count_wire_bytes(transfer.count_unsent_bytes()).min(*free_bytes);
             *free_bytes -= byte_count;
-            (priority, deadline, byte_count)
+            ((connection, id), transfer, byte_count)
         })
+    }
+
+    /// Like [`Self::list_sendable_transfers`], with each transfer's priority and deadline.
+    pub fn list_sendable_bytes(&self) -> impl Iterator<Item = (Priority, Timestamp, u64)> {
+        let transfers = self.list_sendable_transfers();
+        transfers.map(|(_, transfer, byte_count)| (transfer.permission.priority, transfer.get_deadline(), byte_count))
     }
 
     pub fn get_highest_priority(&self, connection: ConnectionId) -> Option<Priority> {

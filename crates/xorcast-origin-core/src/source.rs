@@ -8,6 +8,8 @@ use rustc_hash::FxHashMap;
 use xorcast_coding::{Coder, ManifestError, build_manifest, hash_encoding};
 use xorcast_proto::{FetchRejection, Geometry, Hash, Manifest, PieceIndex, Playback, StripeIndex};
 
+use crate::ChunkRead;
+
 /// The encoded pieces of one clip.
 pub trait ClipPieces {
     fn get_manifest(&self) -> &Manifest;
@@ -47,7 +49,15 @@ pub struct DamagedPiece;
 pub trait PieceSource {
     type Clip: ClipPieces;
 
-    /// Returns the clip once those of `pieces` that are within its code can be read without blocking.
+    /// Whether a read can block. The state machine then reads only through [`Self::start_read`].
+    const IS_BLOCKING: bool = false;
+
+    /// Runs `read` on another thread.
+    fn start_read(&mut self, read: ChunkRead<Self::Clip>) {
+        read.run();
+    }
+
+    /// Returns the clip once those of `pieces` that are within its code are ready to be read.
     /// The state machine polls a pending clip again every few milliseconds.
     fn poll_clip(
         &mut self,

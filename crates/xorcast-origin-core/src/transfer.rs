@@ -6,6 +6,7 @@ use std::sync::Arc;
 use xorcast_proto::{FetchId, FetchQuery, FetchRejection, Timestamp};
 
 use crate::authorization::Permission;
+use crate::read_ahead::{ChunkRead, PendingChunks};
 use crate::selection::Selection;
 use crate::{ClipPieces, ConnectionId, OriginOutput};
 
@@ -19,6 +20,8 @@ pub(crate) const KEEPALIVE_BYTES: u64 = 5 + TLS_RECORD_OVERHEAD_BYTES;
 /// Limit on the pieces read for one chunk, and before the state machine returns to its driver. Hashes and single stripes
 /// read far more than they send, so the cap alone does not bound that time.
 pub(crate) const MAX_READ_BYTES: u64 = 4 << 20;
+/// Limit on the pieces of one [`ChunkRead`], which reads them one after another, unless one piece is larger.
+const MAX_READ_AHEAD_CHUNK_BYTES: u64 = 64 << 10;
 
 /// Returns an upper bound on the bytes that a message with `payload_bytes` adds to a TLS stream.
 pub(crate) fn count_wire_bytes(payload_bytes: u64) -> u64 {
@@ -29,7 +32,8 @@ pub(crate) fn count_wire_bytes(payload_bytes: u64) -> u64 {
 /// A sequence of units: pieces for a fetch, bytes for a fill. A chunk holds whole units.
 pub(crate) struct Transfer<C> {
     pub permission: Permission,
-    selection: Option<Selection<C>>,
+    pub pending_chunks: PendingChunks,
+    selection: Option<Arc<Selection<C>>>,
     /// Charged size of one unit.
     unit_bytes: u64,
     unsent_units: Range<u64>,
@@ -41,6 +45,7 @@ impl<C: ClipPieces> Transfer<C> {
     pub fn for_fill(permission: Permission, byte_count: u64, header_bytes: u64) -> Self {
         Self {
             permission,
+            pending_chunks: PendingChunks::default(),
             selection: None,
             unit_bytes: 1,
             unsent_units: 0..header_bytes + byte_count,
@@ -60,7 +65,8 @@ impl<C: ClipPieces> Transfer<C> {
             unit_bytes: selection.count_unit_bytes(charged_symbol_bytes),
             unsent_units: 0..selection.query.pieces().len() as u64,
             header_units: 0,
-            selection: Some(selection),
+            pending_chunks: PendingChunks::default(),
+            selection: Some(selection.into()),
         })
     }
 
@@ -101,9 +107,32 @@ impl<C: ClipPieces> Transfer<C> {
         (self.unsent_units.end - self.unsent_units.start) * self.unit_bytes
     }
 
+    fn count_max_units(&self, max_chunk_bytes: u64, max_read_bytes: u64) -> u64 {
+        (max_chunk_bytes / self.unit_bytes).min(max_read_bytes / self.get_unit_read_bytes()).max(1)
+    }
+
     fn count_chunk_units(&self, max_chunk_bytes: u64) -> u64 {
-        let max_units = (max_chunk_bytes / self.unit_bytes).min(MAX_READ_BYTES / self.get_unit_read_bytes());
-        max_units.max(1).min(self.unsent_units.end - self.unsent_units.start)
+        self.pending_chunks.count_first_units().unwrap_or_else(|| {
+            self.count_max_units(max_chunk_bytes, MAX_READ_BYTES).min(self.unsent_units.end - self.unsent_units.start)
+        })
+    }
+
+    /// Returns the size of a full chunk of [`Self::request_chunk`].
+    pub fn measure_read_ahead_chunk(&self, max_chunk_bytes: u64) -> u64 {
+        self.count_max_units(max_chunk_bytes, MAX_READ_AHEAD_CHUNK_BYTES) * self.unit_bytes
+    }
+
+    /// Returns the read of the first units that have none yet, if there are any.
+    pub fn request_chunk(&mut self, now: Timestamp, id: FetchId, max_chunk_bytes: u64) -> Option<ChunkRead<C>> {
+        let start = self.unsent_units.start + self.pending_chunks.count_units();
+        let end = self.unsent_units.end.min(start + self.count_max_units(max_chunk_bytes, MAX_READ_AHEAD_CHUNK_BYTES));
+        let selection = self.selection.as_ref().filter(|_| start < end)?;
+        Some(self.pending_chunks.push_chunk(now, selection.clone(), id, start as usize..end as usize))
+    }
+
+    /// After the rate has fallen, the limiter would never have the credit for a chunk of the earlier size.
+    pub fn has_oversized_chunk(&self, max_chunk_bytes: u64) -> bool {
+        self.pending_chunks.count_first_units() > Some(self.count_max_units(max_chunk_bytes, u64::MAX))
     }
 
     /// Returns the charged size of the next chunk.
@@ -117,7 +146,7 @@ impl<C: ClipPieces> Transfer<C> {
     }
 
     fn get_unit_read_bytes(&self) -> u64 {
-        self.selection.as_ref().map_or(1, Selection::count_unit_read_bytes)
+        self.selection.as_deref().map_or(1, Selection::count_unit_read_bytes)
     }
 
     /// Returns `None` if a piece of the chunk is damaged. The chunk then counts as unsent.
@@ -134,7 +163,8 @@ impl<C: ClipPieces> Transfer<C> {
             None => OriginOutput::SendFill { connection, byte_count: unit_count, charged_bytes },
             Some(selection) => {
                 let offsets = first_unit..first_unit + unit_count as usize;
-                let response = selection.build_response(id, offsets).ok()?;
+                let response = self.pending_chunks.pop_chunk();
+                let response = response.unwrap_or_else(|| selection.build_response(id, offsets)).ok()?;
                 OriginOutput::Send { connection, response, charged_bytes }
             }
         };

@@ -1,7 +1,7 @@
 //! An open clip. Its segments are verified and encoded independently, so the first does not wait for the others.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 
 use xorcast_coding::hash_encoding;
@@ -12,9 +12,14 @@ use crate::clip_file::ClipFile;
 use crate::codeword::{Codeword, Purpose};
 use crate::inventory::Inventory;
 use crate::lock_mutex;
+use crate::recovery_index::{read_index, write_index};
 use crate::region::Region;
 use crate::store::Store;
 use crate::store_error::{Damage, StoreError};
+
+/// A clip of this size is encoded in advance, and keeps its recovery pieces across restarts. Encoding on demand delays
+/// a fetch by about 3 ms per MB of the segment, so smaller clips save the disk space instead.
+pub const MIN_PRE_ENCODED_BYTES: u64 = 10_000_000;
 
 pub struct StoredClip {
     pub file: ClipFile,
@@ -23,8 +28,10 @@ pub struct StoredClip {
     codewords: Vec<Codeword>,
     /// Held while a segment loads.
     pub load_locks: [tokio::sync::Mutex<()>; MAX_SEGMENTS],
-    /// A sparse file with space for each segment's code.
+    /// A sparse file with space for each segment's code, followed by a [`crate::recovery_index`].
     recovery_file: Mutex<Option<Region>>,
+    /// The result of `count_recorded_parts` for the stored index.
+    indexed_part_count: AtomicUsize,
     is_damaged: AtomicBool,
     is_closed: AtomicBool,
     inventory: Arc<Inventory>,
@@ -49,10 +56,52 @@ impl StoredClip {
             map,
             load_locks: Default::default(),
             recovery_file: Mutex::default(),
+            indexed_part_count: 0.into(),
             is_damaged: false.into(),
             is_closed: false.into(),
             inventory,
         }
+    }
+
+    /// Loads the blocks that the clip's recovery file lists. Their checksums apply at each read.
+    pub fn restore_recovery(mut self, store: &Store) -> Self {
+        let Ok(file) = store.open_recovery_file(&self.encoding_hash, false) else { return self };
+        let Some(records) = read_index(&file.skip_bytes(self.get_index_offset()), &self.encoding_hash) else {
+            return self;
+        };
+        for (segment, records) in records.into_iter().enumerate() {
+            let code = file.skip_bytes(self.get_code_offset(segment));
+            self.codewords[segment].restore_blocks(records, &code);
+        }
+        Self { recovery_file: Some(file).into(), indexed_part_count: self.count_recorded_parts().into(), ..self }
+    }
+
+    fn count_recorded_parts(&self) -> usize {
+        self.codewords.iter().map(Codeword::count_recorded_parts).sum()
+    }
+
+    pub fn has_unsaved_recovery(&self) -> bool {
+        self.count_recorded_parts() > self.indexed_part_count.load(Ordering::Relaxed)
+    }
+
+    /// Syncs the recovery pieces, and then lists them for the next process. A failure only costs their encoding then.
+    pub fn save_recovery(&self) {
+        self.indexed_part_count.store(self.count_recorded_parts(), Ordering::Relaxed);
+        let records = Vec::from_iter(self.codewords.iter().map(Codeword::list_records));
+        let Some(file) = lock_mutex(&self.recovery_file).clone() else { return };
+        let index = file.skip_bytes(self.get_index_offset());
+        if let Err(error) = file.sync_data().and_then(|()| write_index(&index, &self.encoding_hash, &records)) {
+            tracing::warn!(%error, "cannot store the index of a clip's recovery pieces");
+        }
+    }
+
+    fn get_code_offset(&self, segment: usize) -> u64 {
+        let Manifest { geometry, code_piece_count, .. } = self.file.manifest;
+        u64::from(self.map.divide_prefix(code_piece_count)[..segment].iter().sum::<u32>()) * geometry.piece_bytes()
+    }
+
+    fn get_index_offset(&self) -> u64 {
+        self.get_code_offset(self.codewords.len())
     }
 
     pub fn is_damaged(&self) -> bool {
@@ -120,11 +169,14 @@ impl StoredClip {
     }
 
     fn allocate_pieces(&self, segment: usize, pieces: Range<u32>, store: &Store) -> Result<Region, StoreError> {
-        let Manifest { geometry, code_piece_count, .. } = self.file.manifest;
-        let earlier_count: u32 = self.map.divide_prefix(code_piece_count)[..segment].iter().sum();
-        let get_offset = |piece: u32| u64::from(earlier_count + piece) * geometry.piece_bytes();
-        let range = get_offset(pieces.start)..get_offset(pieces.end);
-        let region = store.allocate_scratch(&mut lock_mutex(&self.recovery_file), range)?;
+        let Manifest { geometry, size_bytes, .. } = self.file.manifest;
+        let get_offset = |piece: u32| self.get_code_offset(segment) + u64::from(piece) * geometry.piece_bytes();
+        let mut file = lock_mutex(&self.recovery_file);
+        if file.is_none() && size_bytes >= MIN_PRE_ENCODED_BYTES {
+            *file = store.open_recovery_file(&self.encoding_hash, true).ok();
+        }
+        let region = store.allocate_scratch(&mut file, get_offset(pieces.start)..get_offset(pieces.end))?;
+        drop(file);
         if self.is_closed.load(Ordering::Relaxed) {
             self.close_files(store);
         }

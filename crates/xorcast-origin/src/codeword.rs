@@ -10,6 +10,7 @@ use rayon::prelude::*;
 use xorcast_coding::{Coder, digest_piece, get_stripe_range};
 use xorcast_proto::{Hash, Manifest, PieceIndex, StripeIndex};
 
+use crate::recovery_index::BlockRecord;
 use crate::region::Region;
 use crate::store_error::{Damage, StoreError};
 use crate::stripes::{StripeGroup, list_groups};
@@ -34,6 +35,8 @@ pub struct Codeword {
     /// The segment's part of the version's code.
     piece_count: u32,
     blocks: Vec<OnceLock<Block>>,
+    /// What an earlier process has recorded of block 0, which still needs its verification.
+    source_record: Option<BlockRecord>,
 }
 
 struct Block {
@@ -54,7 +57,8 @@ impl Block {
 
 impl Codeword {
     pub fn new(encoding_hash: Hash, (manifest, source): (Manifest, Region), piece_count: u32) -> Self {
-        let mut codeword = Self { manifest, encoding_hash, source, piece_count, blocks: Vec::new() };
+        let mut codeword =
+            Self { manifest, encoding_hash, source, piece_count, blocks: Vec::new(), source_record: None };
         let block_count = codeword.locate_piece((piece_count - 1) as PieceIndex).0 + 1;
         codeword.blocks.resize_with(block_count, OnceLock::new);
         codeword
@@ -155,6 +159,11 @@ impl Codeword {
             self.blocks[block].get_or_init(|| Block { region, checksums, digests: OnceLock::new() });
         };
         insert_block(0, self.source.clone(), source.into_checksums());
+        if let Some(BlockRecord { checksums, digests: Some(digests), .. }) = &self.source_record
+            && *checksums == self.get_block(0).checksums
+        {
+            self.get_block(0).digests.get_or_init(|| digests.clone());
+        }
         if let Some((region, pieces)) = output {
             let (first_block, _) = self.locate_piece(pieces.start as PieceIndex);
             let block_length = self.count_recovery_block_pieces() as usize;
@@ -164,6 +173,41 @@ impl Codeword {
             }
         }
         Ok(())
+    }
+
+    /// Returns the records of the loaded blocks, except those that a full disk has left in memory.
+    pub fn list_records(&self) -> Vec<BlockRecord> {
+        let build_record = |(index, block): (usize, &OnceLock<Block>)| match block.get() {
+            Some(Block { region, checksums, digests }) => region.is_file().then(|| BlockRecord {
+                block: index,
+                checksums: checksums.clone(),
+                digests: digests.get().cloned(),
+            }),
+            None => self.source_record.clone().filter(|_| index == 0),
+        };
+        self.blocks.iter().enumerate().filter_map(build_record).collect()
+    }
+
+    /// Loads the blocks of `records` without reading them. `code` is the storage of the whole codeword.
+    pub fn restore_blocks(&mut self, records: Vec<BlockRecord>, code: &Region) {
+        for record in records {
+            match record {
+                BlockRecord { block: 0, .. } => self.source_record = Some(record),
+                BlockRecord { block, checksums, digests } => {
+                    let region = code.skip_bytes(u64::from(self.get_first_piece(block)) * self.piece_bytes() as u64);
+                    let digests = digests.map_or_else(OnceLock::new, OnceLock::from);
+                    self.blocks[block] = Block { region, checksums, digests }.into();
+                }
+            }
+        }
+    }
+
+    /// Returns a number that grows whenever [`Self::list_records`] gains something.
+    pub fn count_recorded_parts(&self) -> usize {
+        let count_parts = |block: &Block| 1 + usize::from(block.digests.get().is_some());
+        let mut counts = self.blocks.iter().map(|block| block.get().map_or(0, count_parts));
+        let restored_count = self.source_record.as_ref().map_or(0, |record| 1 + usize::from(record.digests.is_some()));
+        counts.next().unwrap_or(0).max(restored_count) + counts.sum::<usize>()
     }
 
     /// Hashes the pieces of a loaded block. `get_version_piece` converts a piece index to the version's.

@@ -30,6 +30,8 @@ mod paced_socket;
 mod pacer;
 mod phone_contact;
 mod publication;
+mod read_pool;
+mod recovery_index;
 mod region;
 mod retained_clips;
 mod server;

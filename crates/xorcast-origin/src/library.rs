@@ -268,7 +268,8 @@ impl Library {
     ) -> Result<Arc<StoredClip>, StoreError> {
         let open = async {
             let file = self.open_within_file_limit(encoding_hash).await?;
-            let (size_bytes, clip) = (file.manifest.size_bytes, self.create_clip(file));
+            let (size_bytes, library) = (file.manifest.size_bytes, self.clone());
+            let clip = run_blocking(move || library.create_clip(file)).await;
             if !verifies_pieces {
                 return Ok(clip);
             }
@@ -312,8 +313,13 @@ impl Library {
         closed_slot.is_some()
     }
 
+    /// Blocks. The recorded damage of a clip can be in its recovery pieces, so those are then encoded again.
     fn create_clip(&self, file: ClipFile) -> Arc<StoredClip> {
-        Arc::new(StoredClip::new(file, self.inventory.clone()))
+        let encoding_hash = hash_encoding(&file.manifest);
+        if self.inventory.is_damaged(&encoding_hash) {
+            self.store.remove_recovery_file(&encoding_hash);
+        }
+        Arc::new(StoredClip::new(file, self.inventory.clone()).restore_recovery(&self.store))
     }
 
     /// Returns storage for a published file that is about to arrive.
@@ -336,7 +342,8 @@ impl Library {
             match self.download_clip(address, &encoding_hash).await {
                 Ok(file) => {
                     tracing::info!(encoding_hash = format_hash(&encoding_hash), %address, "copied a clip");
-                    return Some(self.create_clip(file));
+                    let library = self.clone();
+                    return Some(run_blocking(move || library.create_clip(file)).await);
                 }
                 Err(error) => {
                     tracing::debug!(encoding_hash = format_hash(&encoding_hash), %address, %error, "cannot copy a clip")

@@ -5,13 +5,14 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
-use xorcast_origin_core::PieceSource;
+use xorcast_origin_core::{ChunkRead, PieceSource};
 use xorcast_proto::{FetchRejection, Hash, PieceIndex};
 
 use crate::clip::StoredClip;
 use crate::codeword::Purpose;
 use crate::library::Library;
 use crate::lock_mutex;
+use crate::read_pool::ReadPool;
 use crate::store_error::StoreError;
 
 /// Fetches of a clip are rejected for this long after it has failed to load.
@@ -31,11 +32,12 @@ struct Loads {
 pub struct LibrarySource {
     library: Arc<Library>,
     loads: Arc<Mutex<Loads>>,
+    pub read_pool: Arc<ReadPool>,
 }
 
 impl LibrarySource {
     pub fn new(library: Arc<Library>) -> Self {
-        Self { library, loads: Arc::default() }
+        Self { library, loads: Arc::default(), read_pool: Arc::default() }
     }
 
     fn spawn_load(&self, encoding_hash: Hash, segment: usize, pieces: Vec<PieceIndex>) {
@@ -60,6 +62,12 @@ impl LibrarySource {
 
 impl PieceSource for LibrarySource {
     type Clip = StoredClip;
+
+    const IS_BLOCKING: bool = true;
+
+    fn start_read(&mut self, read: ChunkRead<StoredClip>) {
+        self.read_pool.start_read(read);
+    }
 
     fn poll_clip(
         &mut self,

@@ -10,13 +10,12 @@ use tokio::sync::watch;
 use xorcast_api::OriginClip;
 use xorcast_proto::{PieceIndex, count_primary_pieces};
 
+use crate::clip::MIN_PRE_ENCODED_BYTES;
 use crate::codeword::Purpose;
 use crate::context::Context;
 use crate::run_blocking;
 use crate::surveyor::Survey;
 
-/// Encoding on demand delays a fetch by about 3 ms per MB of the segment. Smaller clips save the disk space instead.
-const MIN_PRE_ENCODED_BYTES: u64 = 10_000_000;
 const MAX_CONCURRENT_COPIES: usize = 2;
 /// Without a new survey, the work of the last one is repeated at this interval.
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
@@ -97,7 +96,15 @@ async fn pre_encode_clips(context: &Context, survey: Arc<Survey>, deadline: Inst
         let pieces: Vec<_> = (0..piece_count).map(|piece| piece as PieceIndex).collect();
         // In two steps, so that a fetch that waits for the encoding does not also wait for the digests.
         let load = |purpose| library.load_pieces(clip.encoding_hash, &pieces, purpose);
-        unencoded_count -= i64::from(load(Purpose::Fetch).await.is_ok() && load(Purpose::Fill).await.is_ok());
+        if load(Purpose::Fetch).await.is_ok()
+            && let Ok(clip) = load(Purpose::Fill).await
+        {
+            unencoded_count -= 1;
+            // This also covers the blocks that were encoded on demand since the previous pass.
+            if clip.has_unsaved_recovery() {
+                run_blocking(move || clip.save_recovery()).await;
+            }
+        }
         tokio::task::yield_now().await;
     }
     context.metrics.unencoded_clips.set(unencoded_count);

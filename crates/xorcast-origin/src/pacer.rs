@@ -20,6 +20,7 @@ use crate::access::AccessControl;
 use crate::egress_log::EgressLog;
 use crate::library_source::LibrarySource;
 use crate::metrics::Metrics;
+use crate::read_pool::ReadPool;
 
 const SHARE_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// Per voter. It sustains the renewal interval at every round trip that is shorter than a vote.
@@ -148,6 +149,7 @@ impl Drop for PacedConnection {
 pub struct Pacer {
     pub handle: PacerHandle,
     origin: Origin<LibrarySource>,
+    read_pool: Arc<ReadPool>,
     commands: mpsc::Receiver<Command>,
     disconnects: mpsc::UnboundedReceiver<ConnectionId>,
     connections: FxHashMap<ConnectionId, mpsc::Sender<OriginOutput>>,
@@ -178,6 +180,7 @@ impl Pacer {
                 is_link_unlimited: Arc::default(),
             },
             access,
+            read_pool: source.read_pool.clone(),
             origin: Origin::new(get_timestamp(), config, source),
             commands,
             disconnects,
@@ -198,6 +201,7 @@ impl Pacer {
                     self.close_connection(connection);
                     None
                 }
+                () = self.read_pool.completion_signal.notified() => None,
                 () = sleep_until(self.origin.next_timeout()) => None,
             };
             let now = get_timestamp();

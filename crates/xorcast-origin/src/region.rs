@@ -66,6 +66,16 @@ impl Region {
         }
     }
 
+    /// Returns whether the bytes are in a file.
+    pub fn is_file(&self) -> bool {
+        matches!(*self.storage, Storage::File(_))
+    }
+
+    /// Makes the earlier writes to the whole file durable.
+    pub fn sync_data(&self) -> io::Result<()> {
+        self.open_file()?.map_or(Ok(()), |file| file.sync_data())
+    }
+
     pub fn read_bytes(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
         let offset = self.offset + offset;
         match &*self.storage {

@@ -5,7 +5,8 @@
 //! | `format` | the format version and the venue's geometry, as text |
 //! | `lock` | locked by the process that has the store open |
 //! | `clips/HASH` | see [`crate::clip_file`] |
-//! | `temporary/` | files being written, and unlinked files of uploads and recovery pieces; emptied on open |
+//! | `recovery/HASH` | a large clip's recovery pieces and their [`crate::recovery_index`]; can be deleted |
+//! | `temporary/` | files being written, and unlinked files of uploads and small clips' recovery pieces; emptied on open |
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -94,7 +95,34 @@ impl Store {
         fs::read_dir(&store.temporary_directory)
             .and_then(|mut entries| entries.try_for_each(|entry| fs::remove_file(entry?.path())))
             .map_err(StoreError::from_io(&store.temporary_directory))?;
+        let recovery_files = fs::read_dir(store.get_recovery_directory()).into_iter().flatten().flatten();
+        for encoding_hash in recovery_files.filter_map(|entry| parse_hash(entry.file_name().to_str()?)) {
+            if store.get_stamp(&encoding_hash).is_none() {
+                store.remove_recovery_file(&encoding_hash);
+            }
+        }
         Ok(store)
+    }
+
+    fn get_recovery_directory(&self) -> PathBuf {
+        self.directory.join("recovery")
+    }
+
+    fn get_recovery_path(&self, encoding_hash: &Hash) -> PathBuf {
+        self.get_recovery_directory().join(format_hash(encoding_hash))
+    }
+
+    pub fn open_recovery_file(&self, encoding_hash: &Hash, creates_file: bool) -> io::Result<Region> {
+        if creates_file {
+            fs::create_dir_all(self.get_recovery_directory())?;
+        }
+        let path = self.get_recovery_path(encoding_hash);
+        File::options().read(true).write(true).create(creates_file).truncate(false).open(path).map(Region::from_file)
+    }
+
+    /// Open clips keep their data.
+    pub fn remove_recovery_file(&self, encoding_hash: &Hash) {
+        _ = fs::remove_file(self.get_recovery_path(encoding_hash));
     }
 
     /// Writes `lock` and `format` again if they have been deleted while the origin runs.
@@ -203,6 +231,7 @@ impl Store {
     }
 
     pub fn remove_clip(&self, encoding_hash: &Hash) -> Result<(), StoreError> {
+        self.remove_recovery_file(encoding_hash);
         let path = self.get_clip_path(encoding_hash);
         fs::remove_file(&path).map_err(StoreError::from_io(&path))
     }

@@ -5,5 +5,6 @@ mod failover;
 mod fixture;
 mod placement;
 mod reachability;
+mod read_ahead;
 mod read_failures;
 mod scheduling;

@@ -2,12 +2,13 @@
 
 use std::fs;
 use std::os::unix::fs::FileExt;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
+use xorcast_coding::format_hash;
 use xorcast_net::Scope;
 use xorcast_origin::{OriginServer, StartError, StoreError};
 use xorcast_origin_client::FillError;
-use xorcast_proto::FetchRejection;
+use xorcast_proto::{FetchRejection, VenueParameters};
 
 use crate::cluster::*;
 
@@ -136,6 +137,55 @@ async fn large_clips_are_encoded_before_any_fetch() {
     let (client, url) = (cluster.create_http_client(Scope::Viewer), cluster.format_url(0, "/metrics"));
     let get_metrics = async || client.get(&url).send().await.unwrap().text().await.unwrap();
     wait_until(async || get_metrics().await.contains("xorcast_origin_unencoded_clips 1\n")).await;
+}
+
+async fn restart_with_edit(cluster: &mut Cluster, edit_store: impl FnOnce()) {
+    cluster.stop_origin(0).await;
+    edit_store();
+    cluster.start_origin(0).await;
+}
+
+#[tokio::test]
+async fn recovery_pieces_outlast_a_restart_and_are_encoded_again_after_damage() {
+    let mut cluster = Cluster::start_venue(VenueParameters::reference(1), 1).await;
+    let clip = cluster.upload_clip(10_000_000).await;
+    let path = cluster.get_path(0, "recovery").join(format_hash(&clip.hash));
+    let piece_bytes = clip.manifest.geometry.piece_bytes();
+    let index_offset = u64::from(clip.manifest.code_piece_count) * piece_bytes;
+    let wait_for_index =
+        async || wait_until(async || path.metadata().is_ok_and(|file| file.len() > index_offset)).await;
+    let open_file = || fs::File::options().write(true).open(&path).unwrap();
+    let (pieces, piece_offset) = ([0, 160, 200], 160 * piece_bytes);
+    cluster.set_catalog(&[&clip]);
+    wait_for_index().await;
+
+    restart_with_edit(&mut cluster, || open_file().set_modified(UNIX_EPOCH).unwrap()).await;
+    cluster.assert_pieces_are_served(0, &clip, &pieces).await;
+    let filled = cluster.create_fill_client().download_pieces(&clip.hash, &pieces, None).await.unwrap();
+    assert!(filled == clip.encode_pieces(&pieces));
+    assert_eq!(path.metadata().unwrap().modified().unwrap(), UNIX_EPOCH, "the origin has encoded the clip again");
+
+    let edits: [&dyn Fn(); _] = [
+        &|| open_file().write_all_at(b"damage", piece_offset).unwrap(),
+        &|| {
+            [piece_offset, index_offset + 100]
+                .into_iter()
+                .for_each(|offset| open_file().write_all_at(b"x", offset).unwrap())
+        },
+        &|| open_file().set_len(piece_offset).unwrap(),
+        &|| fs::remove_dir_all(path.parent().unwrap()).unwrap(),
+    ];
+    for edit in edits {
+        restart_with_edit(&mut cluster, edit).await;
+        wait_until(async || cluster.fetch_pieces(0, &clip, &pieces).await.is_ok()).await;
+        cluster.assert_pieces_are_served(0, &clip, &pieces).await;
+        wait_for_index().await;
+    }
+
+    cluster.set_catalog(&[&cluster.upload_clip(1000).await]);
+    cluster.retention = Duration::ZERO;
+    restart_with_edit(&mut cluster, || {}).await;
+    wait_until(async || !path.exists()).await;
 }
 
 #[tokio::test]
