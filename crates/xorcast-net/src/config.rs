@@ -13,7 +13,7 @@ use xorcast_coding::VerifyingKey;
 use xorcast_proto::{CellId, ReleaseVersion, ReplicaIndex, VenueParameters, list_successors};
 
 use crate::redaction::describe_toml_error;
-use crate::{Address, AdvertisedAddresses, InvalidSetting, ServerRole, validate_config};
+use crate::{Address, AdvertisedAddresses, BaseUrl, InvalidSetting, ServerRole, validate_config};
 
 /// File name of the cluster configuration within the directory that `xorcast init` creates.
 pub const CONFIG_FILE: &str = "cluster.toml";
@@ -35,6 +35,12 @@ pub struct ClusterConfig {
     /// The replicas refuse phones with an earlier version of the library.
     #[serde(default, skip_serializing_if = "ReleaseVersion::is_zero")]
     pub min_phone_version: ReleaseVersion,
+    /// Phones fill through this CDN in the placement phase, and otherwise from the origins.
+    #[serde(default)]
+    pub fill_base_url: Option<BaseUrl>,
+    /// The CDN's certificate authority in PEM, unless it is a public one.
+    #[serde(default)]
+    pub fill_ca_certificate: Option<String>,
     pub venue: VenueParameters,
     /// Indexed by `ReplicaIndex`.
     pub coordinators: Vec<CoordinatorConfig>,

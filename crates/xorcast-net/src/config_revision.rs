@@ -47,6 +47,9 @@ impl ClusterConfig {
             let mut settings = config.list_replicated_settings();
             settings.insert("replicas_per_phone".to_owned(), format!("{:?}", config.replicas_per_phone));
             settings.insert("emulate_control_rtt".to_owned(), config.emulate_control_rtt.to_string());
+            let base_url = config.fill_base_url.as_ref().map_or("none".to_owned(), ToString::to_string);
+            settings.insert("fill_base_url".to_owned(), base_url);
+            settings.insert("fill_ca_certificate".to_owned(), config.fill_ca_certificate.clone().unwrap_or_default());
             settings.insert("radios".to_owned(), format!("a list of {}", config.radios.len()));
             for (name, addresses) in [("venue", &config.advertised.venue), ("public", &config.advertised.public)] {
                 let addresses = Vec::from_iter(addresses.iter().map(ToString::to_string));
@@ -67,7 +70,7 @@ impl ClusterConfig {
         let settings = list_settings(self);
         let describe_change = |(key, value): (String, String)| match settings.get(&key) {
             Some(previous) if *previous == value => None,
-            _ if key == "trust.ca_certificate" => Some(format!("`{key}`")),
+            _ if key.ends_with("ca_certificate") => Some(format!("`{key}`")),
             Some(previous) => Some(format!("`{key}` from {previous} to {value}")),
             None => Some(format!("`{key}` to {value}")),
         };

@@ -187,8 +187,15 @@ impl DialerState {
 
     fn list_attempts(&self, listen_address: &Address) -> Vec<Attempt> {
         let Some(listener) = self.find_listener(listen_address) else {
-            let (advertised, address) = (AdvertisedAddress::Direct, listen_address.clone());
-            return vec![Attempt { advertised, address, server_name: None, proxy: None }];
+            let proxy = self.proxy_settings.as_ref().and_then(|settings| settings.find_proxy(listen_address));
+            let (advertised, proxies) = (AdvertisedAddress::Direct, [None].into_iter().chain(proxy.map(Some)));
+            let build_attempt = |proxy| Attempt {
+                advertised: advertised.clone(),
+                address: listen_address.clone(),
+                server_name: None,
+                proxy,
+            };
+            return proxies.map(build_attempt).collect();
         };
         let mut attempts: Vec<Attempt> = Vec::new();
         for advertised in self.advertised.iter().chain(&self.fallbacks).chain(&self.initial_addresses) {

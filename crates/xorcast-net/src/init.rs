@@ -118,6 +118,8 @@ impl ClusterSetup {
             emulate_control_rtt: false,
             min_phone_version: Default::default(),
             replicas_per_phone: None,
+            fill_base_url: None,
+            fill_ca_certificate: None,
             venue,
             coordinators,
             origins,

@@ -120,6 +120,8 @@ impl ClusterConfig {
             radios,
             // Only new connections of phones use them.
             advertised: _,
+            fill_base_url: _,
+            fill_ca_certificate: _,
         } = self;
         let get_verb = |key: &str| match key {
             "venue.bus_mbit_s" if next.venue.bus_mbit_s < venue.bus_mbit_s => "lower",

@@ -40,7 +40,7 @@ impl ServerRole {
 }
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange; see journal/transport.md")]
-fn create_provider() -> Arc<CryptoProvider> {
+pub(crate) fn create_provider() -> Arc<CryptoProvider> {
     let mut provider = rustls::crypto::ring::default_provider();
     // X25519 and AES-128 match the 128-bit strength of the certificates, at less CPU time (journal/fill.md).
     // A rustls server selects P-384 whenever the client lists it, in any order.
@@ -64,8 +64,12 @@ fn parse_certificate(pem: &str) -> Result<CertificateDer<'static>, ConfigError> 
 }
 
 fn parse_roots(trust: &TrustAnchors) -> Result<Arc<RootCertStore>, ConfigError> {
+    parse_root_store(&trust.ca_certificate)
+}
+
+pub(crate) fn parse_root_store(pem: &str) -> Result<Arc<RootCertStore>, ConfigError> {
     let mut roots = RootCertStore::empty();
-    for certificate in CertificateDer::pem_slice_iter(trust.ca_certificate.as_bytes()) {
+    for certificate in CertificateDer::pem_slice_iter(pem.as_bytes()) {
         roots.add(certificate.map_err(convert_pem_error)?).map_err(ConfigError::from_tls)?;
     }
     Ok(Arc::new(roots))

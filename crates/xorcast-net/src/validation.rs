@@ -45,6 +45,7 @@ pub fn validate_venue(venue: &VenueParameters) -> Result<(), InvalidSetting> {
 pub fn validate_config(config: &ClusterConfig) -> Result<(), InvalidSetting> {
     validate_venue(&config.venue)?;
     config.advertised.validate()?;
+    config.validate_cdn()?;
     for (key, count, max) in
         [("coordinators", config.coordinators.len(), MAX_COORDINATORS), ("origins", config.origins.len(), MAX_ORIGINS)]
     {

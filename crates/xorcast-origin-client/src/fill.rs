@@ -1,39 +1,25 @@
-//! Downloads of pieces for placement, over one HTTP/1.1 connection.
+//! Downloads of pieces for placement, from an origin or through a CDN.
 
-use std::sync::Arc;
-use std::time::Duration;
+use std::collections::HashSet;
 
 use bytes::Bytes;
-use http_body_util::{BodyExt, Empty};
-use hyper::client::conn::http1;
+use http_body_util::Empty;
 use hyper::{Request, StatusCode, header};
-use hyper_util::rt::TokioIo;
-use tokio::io::BufReader;
-use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsConnector;
-use tokio_rustls::rustls::pki_types::ServerName;
+use tokio::time::Instant;
 use xorcast_api::ErrorBody;
-use xorcast_coding::{VerifyingKey, digest_piece, digest_piece_list};
-use xorcast_net::{
-    Address, ClusterConfig, ConfigError, Dialer, HANDSHAKE_TIMEOUT, ServerRole, Token, build_client_tls,
-};
+use xorcast_coding::{VerifyingKey, digest_piece, digest_piece_list, format_hash};
+use xorcast_net::{Address, ClusterConfig, ConfigError, Dialer, ServerRole, Token, build_client_tls};
 use xorcast_proto::{FillGrant, Geometry, Hash, PieceIndex, Signed};
 
+use crate::cdn::CdnClient;
+use crate::fill_objects::{AUTHORIZATIONS_PATH, Authorizations, MAX_AUTHORIZED_CLIPS, ObjectPart};
+use crate::http_connection::{HttpConnection, Transport, TransportError};
 use crate::protocol::{
-    FILL_GRANT_HEADER, FILL_SIGNATURE_BYTES, FillPart, FillResource, format_fill_grant, format_resource_path,
-    get_max_fill_pieces,
+    FILL_GRANT_HEADER, FILL_PART_SEPARATOR, FILL_SIGNATURE_BYTES, FillPart, FillResource, format_fill_grant,
+    format_resource_path, get_max_fill_pieces,
 };
 
-/// A download fails after this long without a byte.
-const READ_TIMEOUT: Duration = Duration::from_secs(30);
-/// A paused download reads once after this long, so it always progresses and the origin keeps its connection.
-const MAX_PAUSE: Duration = Duration::from_secs(4);
-const PAUSE_POLL_INTERVAL: Duration = Duration::from_millis(20);
-const MAX_ERROR_BODY_BYTES: usize = 4096;
-/// rustls reads 4 kB at a time; this buffer saves most of those system calls.
-const SOCKET_BUFFER_BYTES: usize = 64 << 10;
-
-type TransportError = Box<dyn std::error::Error + Send + Sync>;
+const MAX_AUTHORIZATIONS_BYTES: usize = 64 << 10;
 
 #[derive(Debug, thiserror::Error)]
 pub enum FillError {
@@ -47,46 +33,45 @@ pub enum FillError {
 
 /// Connects at the first download, and keeps the connection until it is dropped.
 pub struct FillClient {
-    tls: TlsConnector,
-    dialer: Dialer,
+    transport: Transport,
     addresses: Vec<Address>,
     origin_index: usize,
     origin_key: VerifyingKey,
     geometry: Geometry,
     authorization: String,
-    connection: Option<http1::SendRequest<Empty<Bytes>>>,
-    is_paused: Box<dyn Fn() -> bool + Send + Sync>,
+    connection: HttpConnection,
+    cdn: Option<CdnClient>,
 }
 
 impl FillClient {
     pub fn new(config: &ClusterConfig, token: &Token) -> Result<Self, ConfigError> {
         Ok(Self {
-            tls: Arc::new(build_client_tls(&config.trust, ServerRole::Origin, None)?).into(),
-            dialer: Dialer::new(config),
+            transport: Transport { dialer: Dialer::new(config), is_paused: Box::new(|| false) },
             addresses: config.origins.iter().map(|origin| origin.http_address.clone()).collect(),
             // Token IDs are random, so the origins share the fill evenly.
             origin_index: token.read_unverified_claims().map_or(0, |claims| claims.id as usize % config.origins.len()),
             origin_key: config.trust.origin_key,
             geometry: config.venue.geometry,
             authorization: format!("Bearer {}", token.as_str()),
-            connection: None,
-            is_paused: Box::new(|| false),
+            connection: HttpConnection::new(build_client_tls(&config.trust, ServerRole::Origin, None)?),
+            cdn: CdnClient::new(config)?,
         })
     }
 
     /// Shares `dialer` with the phone's other clients.
     pub fn with_dialer(self, dialer: Dialer) -> Self {
-        Self { dialer, ..self }
+        Self { transport: Transport { dialer, ..self.transport }, ..self }
     }
 
     /// While `is_paused` returns `true`, a download of pieces stops reading, so TCP leaves the link to other transfers.
     pub fn with_pause_condition(self, is_paused: impl Fn() -> bool + Send + Sync + 'static) -> Self {
-        Self { is_paused: Box::new(is_paused), ..self }
+        Self { transport: Transport { is_paused: Box::new(is_paused), ..self.transport }, ..self }
     }
 
     /// Makes the client start at a nearby origin. An index outside the configuration wraps around.
-    pub fn with_first_origin(self, origin_index: usize) -> Self {
-        Self { origin_index: origin_index % self.addresses.len(), connection: None, ..self }
+    pub fn with_first_origin(mut self, origin_index: usize) -> Self {
+        self.connection.close();
+        Self { origin_index: origin_index % self.addresses.len(), ..self }
     }
 
     /// Returns the verified `pieces`, trying each origin. Outside the placement phase, `grant` is required.
@@ -123,6 +108,53 @@ impl FillClient {
         }
     }
 
+    pub fn has_cdn(&self) -> bool {
+        self.cdn.is_some()
+    }
+
+    /// Returns the verified pieces of `parts` through the CDN. If that fails or lies, they come from an origin, with the
+    /// limits of [`Self::download_parts`]. `next_hashes` are those of later calls, which one request authorizes too.
+    pub async fn download_objects(
+        &mut self,
+        parts: &[ObjectPart<'_>],
+        next_hashes: &[Hash],
+    ) -> Result<Bytes, FillError> {
+        if self.cdn.as_ref().is_some_and(|cdn| cdn.is_usable() && cdn.needs_authorizations(parts)) {
+            let mut hashes = Vec::from_iter(parts.iter().map(|part| part.encoding_hash).chain(next_hashes).copied());
+            let mut listed_hashes = HashSet::new();
+            hashes.retain(|&hash| listed_hashes.insert(hash));
+            hashes.truncate(MAX_AUTHORIZED_CLIPS);
+            let (started_at, answer) = (Instant::now(), self.request_authorizations(&hashes).await);
+            match (&mut self.cdn, answer) {
+                (Some(cdn), Ok(answer)) => cdn.set_authorizations(&hashes, answer),
+                (Some(cdn), Err(error)) => cdn.record_failure(started_at, &error),
+                (None, _) => {}
+            }
+        }
+        if let Some(cdn) = self.cdn.as_mut().filter(|cdn| cdn.is_usable())
+            && let Some(data) = cdn.download_parts(parts, &self.transport).await
+        {
+            return Ok(data.into());
+        }
+        self.download_parts(&Vec::from_iter(parts.iter().map(ObjectPart::as_fill_part)), None).await
+    }
+
+    async fn request_authorizations(&mut self, hashes: &[Hash]) -> Result<Authorizations, FillError> {
+        let hashes = Vec::from_iter(hashes.iter().map(format_hash)).join(FILL_PART_SEPARATOR);
+        let (path, mut failure_count) = (format!("{AUTHORIZATIONS_PATH}/{hashes}"), 0);
+        loop {
+            let result = self.request_path(&path, None, MAX_AUTHORIZATIONS_BYTES, false, |_| {}).await;
+            let build_error = |cause: serde_json::Error| FillError::Transport {
+                address: self.addresses[self.origin_index].clone(),
+                cause: cause.into(),
+            };
+            match result.and_then(|body| serde_json::from_slice(&body).map_err(build_error)) {
+                Err(error) => self.prepare_retry(&mut failure_count, error)?,
+                result => return result,
+            }
+        }
+    }
+
     /// Returns those pieces of `parts` whose bytes in `data` do not match the origin's signed hashes. The limits of
     /// [`Self::download_parts`] apply. If all match, the origin sends only a signature.
     pub async fn find_wrong_pieces(
@@ -143,12 +175,12 @@ impl FillClient {
     }
 
     pub fn is_connected(&self) -> bool {
-        self.connection.is_some()
+        self.connection.is_open()
     }
 
     /// The next request connects to the same origin again.
     pub fn close_connection(&mut self) {
-        self.connection = None;
+        self.connection.close();
     }
 
     /// Selects the origin for the next attempt, or returns `error` if all have failed.
@@ -157,7 +189,8 @@ impl FillClient {
         if *failure_count >= self.addresses.len() {
             return Err(error);
         }
-        (self.origin_index, self.connection) = ((self.origin_index + 1) % self.addresses.len(), None);
+        self.origin_index = (self.origin_index + 1) % self.addresses.len();
+        self.connection.close();
         Ok(())
     }
 
@@ -206,8 +239,31 @@ impl FillClient {
         expected_bytes: usize,
         inspect_prefix: impl FnMut(&[u8]),
     ) -> Result<Vec<u8>, FillError> {
-        let (address, path) = (self.addresses[self.origin_index].clone(), format_resource_path(parts, resource));
-        match self.get_response(&address, path, resource, grant, expected_bytes, inspect_prefix).await {
+        let path = format_resource_path(parts, resource);
+        self.request_path(&path, grant, expected_bytes, resource == FillResource::Pieces, inspect_prefix).await
+    }
+
+    async fn request_path(
+        &mut self,
+        path: &str,
+        grant: Option<&Signed<FillGrant>>,
+        max_body_bytes: usize,
+        is_pausable: bool,
+        inspect_prefix: impl FnMut(&[u8]),
+    ) -> Result<Vec<u8>, FillError> {
+        let address = self.addresses[self.origin_index].clone();
+        let mut request = Request::get(path)
+            .header(header::HOST, address.to_string())
+            .header(header::AUTHORIZATION, &self.authorization);
+        if let Some(grant) = grant {
+            request = request.header(FILL_GRANT_HEADER, format_fill_grant(grant));
+        }
+        let Self { connection, transport, .. } = self;
+        let response = async {
+            let request = request.body(Empty::new())?;
+            connection.send_request(transport, &address, request, max_body_bytes, is_pausable, inspect_prefix).await
+        };
+        match response.await {
             Ok((StatusCode::OK, body)) => Ok(body),
             Ok((status, body)) => {
                 let message =
@@ -217,65 +273,12 @@ impl FillClient {
             Err(cause) => Err(FillError::Transport { address, cause }),
         }
     }
+}
 
-    async fn get_response(
-        &mut self,
-        address: &Address,
-        path: String,
-        resource: FillResource,
-        grant: Option<&Signed<FillGrant>>,
-        expected_bytes: usize,
-        mut inspect_prefix: impl FnMut(&[u8]),
-    ) -> Result<(StatusCode, Vec<u8>), TransportError> {
-        let mut request = Request::get(path)
-            .header(header::HOST, address.to_string())
-            .header(header::AUTHORIZATION, &self.authorization);
-        if let Some(grant) = grant {
-            request = request.header(FILL_GRANT_HEADER, format_fill_grant(grant));
-        }
-        let mut connection = timeout(HANDSHAKE_TIMEOUT, self.take_connection(address)).await??;
-        let mut response = timeout(READ_TIMEOUT, connection.send_request(request.body(Empty::new())?)).await??;
-        let mut body = Vec::with_capacity(expected_bytes);
-        loop {
-            if resource == FillResource::Pieces && response.status() == StatusCode::OK && body.len() < expected_bytes {
-                _ = timeout(MAX_PAUSE, self.wait_while_paused()).await;
-            }
-            let Some(frame) = timeout(READ_TIMEOUT, response.frame()).await? else { break };
-            body.extend_from_slice(&frame?.into_data().unwrap_or_default());
-            if body.len() > expected_bytes.max(MAX_ERROR_BODY_BYTES) {
-                return Err(format!("the response exceeds the expected {expected_bytes} bytes").into());
-            }
-            inspect_prefix(&body);
-        }
-        self.connection = Some(connection);
-        Ok((response.status(), body))
-    }
-
-    async fn wait_while_paused(&self) {
-        while (self.is_paused)() {
-            sleep(PAUSE_POLL_INTERVAL).await;
-        }
-    }
-
-    async fn take_connection(&mut self, address: &Address) -> Result<http1::SendRequest<Empty<Bytes>>, TransportError> {
-        if let Some(mut connection) = self.connection.take()
-            && connection.ready().await.is_ok()
-        {
-            return Ok(connection);
-        }
-        let (tls, host_name) = (&self.tls, ServerName::try_from(address.host.clone())?);
-        let run_tls_handshake = |stream, server_name: Option<_>| {
-            let stream = BufReader::with_capacity(SOCKET_BUFFER_BYTES, stream);
-            tls.connect(server_name.unwrap_or_else(|| host_name.clone()), stream)
-        };
-        let (stream, _) = Box::pin(self.dialer.connect(address, run_tls_handshake)).await?;
-        let (connection, driver) = http1::Builder::new()
-            .read_buf_exact_size(Some(SOCKET_BUFFER_BYTES))
-            .handshake(TokioIo::new(Box::new(stream)))
-            .await?;
-        tokio::spawn(driver);
-        Ok(connection)
-    }
+/// Returns whether `body` starts with the origin's signature over `digests`.
+pub(crate) fn is_list_signed(origin_key: &VerifyingKey, body: &[u8], encoding_hash: &Hash, digests: &[Hash]) -> bool {
+    let Some(&signature) = body.as_chunks().0.first_chunk() else { return false };
+    origin_key.verify(&Signed::new(digest_piece_list(encoding_hash, digests), signature)).is_ok()
 }
 
 /// Hashes the pieces of one response as they arrive, while they are in the processor's cache.
@@ -304,12 +307,8 @@ impl<'a> FillVerifier<'a> {
 
     /// Returns whether `digests` has one element per piece, and `body` starts with the origin's signature over them.
     fn is_signed(&self, origin_key: &VerifyingKey, body: &[u8], digests: &[Hash]) -> bool {
-        let (Some(&(encoding_hash, _)), Some(&signature)) = (self.pieces.first(), body.as_chunks().0.first_chunk())
-        else {
-            return false;
-        };
-        let payload = digest_piece_list(encoding_hash, digests);
-        digests.len() == self.pieces.len() && origin_key.verify(&Signed::new(payload, signature)).is_ok()
+        let Some(&(encoding_hash, _)) = self.pieces.first() else { return false };
+        digests.len() == self.pieces.len() && is_list_signed(origin_key, body, encoding_hash, digests)
     }
 
     /// `body_prefix` extends that of the previous call.

@@ -82,15 +82,16 @@ pub fn parse_playback_header(headers: &HeaderMap) -> Result<Option<Playback>, St
 
 /// The response depends only on this path, so a cache can keep it forever.
 pub fn format_resource_path(parts: &[FillPart], resource: FillResource) -> String {
-    let format_list = |part: &FillPart| {
-        URL_SAFE_NO_PAD.encode(part.pieces.iter().flat_map(|piece| piece.to_le_bytes()).collect::<Vec<u8>>())
-    };
     let (hashes, lists): (Vec<_>, Vec<_>) =
-        parts.iter().map(|part| (format_hash(part.encoding_hash), format_list(part))).unzip();
+        parts.iter().map(|part| (format_hash(part.encoding_hash), format_piece_list(part.pieces))).unzip();
     format!("/v1/clips/{}/{}/{}", hashes.join(FILL_PART_SEPARATOR), resource.as_str(), lists.join(FILL_PART_SEPARATOR))
 }
 
-/// Parses one piece list of [`format_resource_path`].
+pub fn format_piece_list(pieces: &[PieceIndex]) -> String {
+    URL_SAFE_NO_PAD.encode(pieces.iter().flat_map(|piece| piece.to_le_bytes()).collect::<Vec<u8>>())
+}
+
+/// Inverse of [`format_piece_list`].
 pub fn parse_piece_list(segment: &str) -> Option<Vec<PieceIndex>> {
     let list = URL_SAFE_NO_PAD.decode(segment).ok()?;
     let (pieces, []) = list.as_chunks() else { return None };

@@ -10,7 +10,7 @@ use axum::extract::{Path, State};
 use axum::http::{Extensions, HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use futures_util::stream::{self, StreamExt};
+use futures_util::stream::{self, Stream, StreamExt};
 use xorcast_api::Phase;
 use xorcast_coding::digest_piece_list;
 use xorcast_origin_client::protocol::{
@@ -26,6 +26,7 @@ use crate::context::Context;
 use crate::http_error::{HttpError, parse_path_hash};
 use crate::paced_socket::{get_connection, pace_socket};
 use crate::pacer::{Command, PacedConnection};
+use crate::run_blocking;
 
 /// Upper bound on a response's status line and headers.
 pub const HTTP_HEADER_BYTES: usize = 200;
@@ -43,24 +44,9 @@ pub async fn get_fill(
         .ok_or_else(|| HttpError::new(StatusCode::NOT_FOUND, "expected pieces, signature or digests after the hash"))?;
     let capped_fill = authorize_fill(&context, &headers)?;
     let parts = parse_parts(&encoding_hashes, &piece_lists, get_max_fill_pieces(context.config.venue.geometry))?;
-    let (mut clips, mut pieces) = (Vec::new(), Vec::new());
-    for (encoding_hash, clip_pieces) in &parts {
-        let clip = context.library.load_pieces(*encoding_hash, clip_pieces, Purpose::Fill).await?;
-        if clip_pieces.iter().any(|&piece| u32::from(piece) >= clip.get_manifest().code_piece_count) {
-            return Err(FetchRejection::InvalidQuery.into());
-        }
-        pieces.extend(clip_pieces.iter().map(|&piece| (clips.len(), piece)));
-        clips.push(clip);
-    }
-    let digests: Vec<_> = pieces.iter().map(|&(clip_index, piece)| clips[clip_index].get_piece_digest(piece)).collect();
-    // The statement names the first clip, and each digest covers the hash of its own clip.
-    let signature = context.signing_key.sign(digest_piece_list(&parts[0].0, &digests)).signature;
-    let sent_digests = if resource == FillResource::Digests { digests.as_flattened() } else { &[] };
-    pieces.retain(|_| resource == FillResource::Pieces);
-    let buffer = [signature.as_flattened(), sent_digests].concat();
-    let mut reader = BodyReader { clips, pieces: pieces.into_iter(), buffer, offset: 0 };
-    // Damage in the first chunk becomes a status code. Later damage aborts the body.
-    reader.fill_buffer(FREE_CHUNK_BYTES)?;
+    let content =
+        BodyContent { has_digests: resource == FillResource::Digests, has_pieces: resource == FillResource::Pieces };
+    let reader = load_body(&context, &parts, content).await?;
     if capped_fill.is_none() {
         context.metrics.free_fill_bytes.inc_by(reader.count_remaining() as u64);
         get_connection(&extensions).inspect(|connection| pace_socket(context.clone(), connection));
@@ -72,15 +58,44 @@ pub async fn get_fill(
     ];
     let body = match capped_fill {
         Some(fill) => pace_body(&context, fill, reader).await?,
-        None => Body::from_stream(stream::iter(std::iter::from_fn(move || {
-            (reader.count_remaining() > 0).then(|| reader.read_chunk(FREE_CHUNK_BYTES, usize::MAX))
-        }))),
+        None => Body::from_stream(reader.into_stream()),
     };
     Ok((headers, body).into_response())
 }
 
+/// What follows the signature.
+pub struct BodyContent {
+    pub has_digests: bool,
+    pub has_pieces: bool,
+}
+
+pub async fn load_body(
+    context: &Context,
+    parts: &[(Hash, Vec<PieceIndex>)],
+    content: BodyContent,
+) -> Result<BodyReader, HttpError> {
+    let (mut clips, mut pieces) = (Vec::new(), Vec::new());
+    for (encoding_hash, clip_pieces) in parts {
+        let clip = context.library.load_pieces(*encoding_hash, clip_pieces, Purpose::Fill).await?;
+        if clip_pieces.iter().any(|&piece| u32::from(piece) >= clip.get_manifest().code_piece_count) {
+            return Err(FetchRejection::InvalidQuery.into());
+        }
+        pieces.extend(clip_pieces.iter().map(|&piece| (clips.len(), piece)));
+        clips.push(clip);
+    }
+    let digests: Vec<_> = pieces.iter().map(|&(clip_index, piece)| clips[clip_index].get_piece_digest(piece)).collect();
+    // The statement names the first clip, and each digest covers the hash of its own clip.
+    let signature = context.signing_key.sign(digest_piece_list(&parts[0].0, &digests)).signature;
+    let sent_digests = if content.has_digests { digests.as_flattened() } else { &[] };
+    pieces.retain(|_| content.has_pieces);
+    let buffer = [signature.as_flattened(), sent_digests].concat();
+    let reader = BodyReader { clips, pieces: pieces.into_iter(), buffer, offset: 0 };
+    // Damage in the first chunk becomes a status code. Later damage aborts the body.
+    Ok(reader.fill_buffer(FREE_CHUNK_BYTES).await?)
+}
+
 /// Returns at least one clip, each with at least one piece.
-fn parse_parts(
+pub fn parse_parts(
     encoding_hashes: &str,
     piece_lists: &str,
     max_pieces: usize,
@@ -131,12 +146,11 @@ async fn pace_body(context: &Context, fill: VerifiedFill, reader: BodyReader) ->
     let byte_count = (reader.count_remaining() - FILL_SIGNATURE_BYTES) as u64;
     let header_bytes = (HTTP_HEADER_BYTES + FILL_SIGNATURE_BYTES) as u64;
     context.pacer.send_command(Command::Fill { connection: connection.id, fill, byte_count, header_bytes }).await;
-    let mut paced = PacedReader { reader, connection, permitted_bytes: 0 };
-    let first_chunk = paced.receive_chunk().await?;
-    let later_chunks = stream::try_unfold(paced, |mut paced| async move {
+    let (first_chunk, paced) = PacedReader { reader, connection, permitted_bytes: 0 }.receive_chunk().await?;
+    let later_chunks = stream::try_unfold(paced, |paced| async move {
         match paced.reader.count_remaining() {
             0 => Ok(None),
-            _ => paced.receive_chunk().await.map(|chunk| Some((chunk, paced))),
+            _ => paced.receive_chunk().await.map(Some),
         }
     });
     Ok(Body::from_stream(stream::iter([Ok(first_chunk)]).chain(later_chunks)))
@@ -150,14 +164,15 @@ struct PacedReader {
 }
 
 impl PacedReader {
-    async fn receive_chunk(&mut self) -> Result<Bytes, FetchRejection> {
+    async fn receive_chunk(mut self) -> Result<(Bytes, Self), FetchRejection> {
         self.permitted_bytes += self.connection.receive_permit().await?;
         let chunk_bytes = self.permitted_bytes.saturating_sub(HTTP_HEADER_BYTES) - self.reader.offset;
-        self.reader.read_chunk(chunk_bytes, chunk_bytes)
+        let (chunk, reader) = self.reader.read_chunk(chunk_bytes, chunk_bytes).await?;
+        Ok((chunk, Self { reader, ..self }))
     }
 }
 
-struct BodyReader {
+pub struct BodyReader {
     clips: Vec<Arc<StoredClip>>,
     /// Each unread piece with its index in `clips`.
     pieces: std::vec::IntoIter<(usize, PieceIndex)>,
@@ -171,24 +186,43 @@ impl BodyReader {
         self.clips[0].get_manifest().geometry.piece_bytes() as usize
     }
 
-    fn count_remaining(&self) -> usize {
+    pub fn count_remaining(&self) -> usize {
         self.buffer.len() + self.pieces.len() * self.piece_bytes()
     }
 
-    fn fill_buffer(&mut self, min_bytes: usize) -> Result<(), FetchRejection> {
-        let piece_count = min_bytes.saturating_sub(self.buffer.len()).div_ceil(self.piece_bytes());
-        self.buffer.reserve_exact(piece_count.min(self.pieces.len()) * self.piece_bytes());
-        for (clip_index, piece) in self.pieces.by_ref().take(piece_count) {
-            self.clips[clip_index].append_piece(piece, &mut self.buffer).map_err(|_| FetchRejection::Unavailable)?;
+    /// Reads on a blocking thread, so that a slow disk holds up no other task.
+    async fn fill_buffer(mut self, min_bytes: usize) -> Result<Self, FetchRejection> {
+        let piece_count =
+            min_bytes.saturating_sub(self.buffer.len()).div_ceil(self.piece_bytes()).min(self.pieces.len());
+        if piece_count == 0 {
+            return Ok(self);
         }
-        Ok(())
+        self.buffer.reserve_exact(piece_count * self.piece_bytes());
+        run_blocking(move || {
+            for (clip_index, piece) in self.pieces.by_ref().take(piece_count) {
+                self.clips[clip_index]
+                    .append_piece(piece, &mut self.buffer)
+                    .map_err(|_| FetchRejection::Unavailable)?;
+            }
+            Ok(self)
+        })
+        .await
     }
 
     /// Returns at least `min_bytes` unless the body ends, and at most `max_bytes`.
-    fn read_chunk(&mut self, min_bytes: usize, max_bytes: usize) -> Result<Bytes, FetchRejection> {
-        self.fill_buffer(min_bytes)?;
-        let remainder = self.buffer.split_off(max_bytes.min(self.buffer.len()));
-        self.offset += self.buffer.len();
-        Ok(std::mem::replace(&mut self.buffer, remainder).into())
+    async fn read_chunk(self, min_bytes: usize, max_bytes: usize) -> Result<(Bytes, Self), FetchRejection> {
+        let mut reader = self.fill_buffer(min_bytes).await?;
+        let remainder = reader.buffer.split_off(max_bytes.min(reader.buffer.len()));
+        reader.offset += reader.buffer.len();
+        Ok((std::mem::replace(&mut reader.buffer, remainder).into(), reader))
+    }
+
+    pub fn into_stream(self) -> impl Stream<Item = Result<Bytes, FetchRejection>> {
+        stream::try_unfold(self, |reader| async move {
+            match reader.count_remaining() {
+                0 => Ok(None),
+                _ => reader.read_chunk(FREE_CHUNK_BYTES, usize::MAX).await.map(Some),
+            }
+        })
     }
 }

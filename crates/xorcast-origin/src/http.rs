@@ -13,6 +13,7 @@ use futures_util::StreamExt;
 use tokio::sync::oneshot;
 use xorcast_api::{ARCHIVE_PATH, Phase, RETENTION_PATH, REVOKED_TOKENS_PATH};
 use xorcast_net::{NODE_REPORT_PATH, NodeReport, Scope, classify_request, get_timestamp, has_same_protocol};
+use xorcast_origin_client::fill_objects::{AUTHORIZATIONS_PATH, OBJECTS_PATH, PERMISSIONS_PATH};
 use xorcast_origin_client::protocol::UPLOAD_CHECK_PATH;
 use xorcast_origin_client::{INSPECTIONS_PATH, PIECE_DIGESTS_PATH};
 use xorcast_origin_core::{ShareRequest, ShareVote};
@@ -25,7 +26,7 @@ use crate::inspection::post_inspections;
 use crate::paced_socket::get_connection;
 use crate::pacer::Command;
 use crate::retained_clips::{STORED_FILES_PATH, list_stored_files, restart_retention};
-use crate::{fill, upload};
+use crate::{cdn, fill, upload};
 
 const MAX_JSON_BYTES: usize = 1024;
 const MAX_ARCHIVE_REQUEST_BYTES: usize = 64 << 10;
@@ -60,11 +61,14 @@ pub fn build_router(context: Arc<Context>, token: &xorcast_net::Token) -> Router
         .route("/v1/clips/{hash}", get_clip.put(upload::put_clip))
         .route("/v1/clips/{hash}/{resource}/{piece_list}", get(fill::get_fill))
         .route(&format!("{PIECE_DIGESTS_PATH}/{{hash}}/{{count}}"), get(crate::digests::get_piece_digests))
+        .route(&format!("{AUTHORIZATIONS_PATH}/{{hashes}}"), get(cdn::issue_authorizations))
         .route(RETENTION_PATH, post(restart_retention).layer(DefaultBodyLimit::max(MAX_HASH_LIST_BYTES)))
         .route(INSPECTIONS_PATH, post(post_inspections).layer(DefaultBodyLimit::max(2 * MAX_HASH_LIST_BYTES)))
         .route(xorcast_api::COPIES_PATH, post(crate::retained_clips::copy_files))
         .route(&xorcast_api::PUBLICATIONS_PATH.replace('{', "{*"), put(crate::publication::publish_body))
         .route_layer(from_fn_with_state(context.clone(), abort_at_revocation))
+        .route(&format!("{OBJECTS_PATH}/{{key_id}}/{{hash}}/{{piece_list}}"), get(cdn::get_object))
+        .route(&format!("{PERMISSIONS_PATH}/{{hash}}"), get(cdn::get_permission))
         .route(UPLOAD_CHECK_PATH, get(upload::check_editor))
         .route(STORED_FILES_PATH, get(list_stored_files))
         .route(xorcast_api::ORIGIN_SHARES_PATH, post(answer_share_request))

@@ -4,6 +4,7 @@
 
 mod access;
 mod archive;
+mod cdn;
 mod clip;
 mod clip_file;
 mod cluster_links;

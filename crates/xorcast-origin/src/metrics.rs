@@ -28,6 +28,8 @@ define_metrics! {
     capped_bytes: Counter,
     /// Bytes of fills sent outside the cap, in the placement phase.
     free_fill_bytes: Counter,
+    /// Bytes of fill objects sent to a CDN.
+    cdn_fill_bytes: Counter,
     /// Rejected fetches and capped fills.
     rejections: Family<[(&'static str, String); 1], Counter>,
     /// The egress cap of all origins together.

@@ -5,10 +5,13 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::{Notify, watch};
 use xorcast_api::OriginClip;
-use xorcast_proto::ContentId;
+use xorcast_proto::{ContentId, Hash};
 
 /// Covers the interval between two reads, and two replicas that refuse one after 5 s each.
 const MAX_CATALOG_AGE: Duration = Duration::from_secs(20);
+/// Requests for the current catalog share one read in this interval.
+const MIN_CATALOG_INTERVAL: Duration = Duration::from_millis(200);
+const CATALOG_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The answer to a linearizable read.
 #[derive(Clone)]
@@ -16,6 +19,12 @@ pub struct Catalog {
     pub clips: Arc<[OriginClip]>,
     /// `clips` reflects every write that a majority had committed by this time.
     pub requested_at: Instant,
+}
+
+impl Catalog {
+    pub fn has_clip(&self, encoding_hash: &Hash) -> bool {
+        self.clips.iter().any(|clip| clip.encoding_hash == *encoding_hash)
+    }
 }
 
 /// Each list has the most popular clip first.
@@ -49,6 +58,25 @@ pub struct Surveyor {
 impl Surveyor {
     pub fn get_survey(&self) -> Option<Arc<Survey>> {
         self.survey.borrow().clone()
+    }
+
+    /// Returns a catalog that reflects every write before this call, or `None` after a timeout.
+    pub async fn read_current_catalog(&self) -> Option<Catalog> {
+        let (called_at, mut catalogs) = (Instant::now(), self.catalog.subscribe());
+        let read_catalog = async {
+            loop {
+                let requested_at = match &*catalogs.borrow_and_update() {
+                    Some(catalog) if catalog.requested_at >= called_at => return catalog.clone(),
+                    catalog => catalog.as_ref().map_or(called_at, |catalog| catalog.requested_at),
+                };
+                let due_at = (requested_at + MIN_CATALOG_INTERVAL).into();
+                if tokio::time::timeout_at(due_at, catalogs.changed()).await.is_err() {
+                    self.publication_signal.notify_one();
+                    _ = catalogs.changed().await;
+                }
+            }
+        };
+        tokio::time::timeout(CATALOG_TIMEOUT, read_catalog).await.ok()
     }
 
     /// Returns why the origin is not ready, unless it holds every clip.

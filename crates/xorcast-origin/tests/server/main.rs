@@ -1,6 +1,7 @@
 //! Origins and their clients over loopback sockets, with mock coordinator replicas.
 
 mod access;
+mod cdn;
 mod cluster;
 mod copies;
 mod delivery;

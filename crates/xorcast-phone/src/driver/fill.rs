@@ -186,7 +186,9 @@ impl CacheWriter {
         let (role, grant, min_free_bytes) = (batch.role, batch.fill_grant.as_deref(), self.options.min_free_bytes);
         let commit_at = Instant::now() + if grant.is_some() { LIVE_COMMIT_INTERVAL } else { COMMIT_INTERVAL };
         let piece_bytes = self.options.cluster.venue.geometry.piece_bytes() as usize;
-        let chunks = split_batch(batch, self.options.cluster.venue.geometry);
+        // A fill under a grant counts against the phone's budget at the origin.
+        let uses_cdn = client.has_cdn() && grant.is_none() && received.is_none();
+        let chunks = split_batch(batch, self.options.cluster.venue.geometry, uses_cdn);
         let proven_digests = match received {
             Some(received) => self.prove_chunks(batch, &chunks, received).await?,
             None => Vec::new(),
@@ -199,6 +201,12 @@ impl CacheWriter {
             };
             let download = loop {
                 let transfer = async {
+                    if uses_cdn {
+                        let hashes = batch.ranges.iter().map(|range| range.entry.encoding_hash);
+                        let next_hashes = hashes.skip_while(|hash| *hash != chunk[0].entry.encoding_hash);
+                        let objects = Vec::from_iter(chunk.iter().map(ChunkPart::as_object_part));
+                        return client.download_objects(&objects, &Vec::from_iter(next_hashes)).await;
+                    }
                     let Some(data) = &received_data else { return client.download_parts(&parts, grant).await };
                     if proven_digests
                         .get(chunk_index)
@@ -224,10 +232,10 @@ impl CacheWriter {
                 let mut piece_count = 0;
                 let mut store_parts = || -> io::Result<()> {
                     storage.cache.require_free_space(min_free_bytes.saturating_add(data.len() as u64))?;
-                    for ChunkPart { entry, first_position, pieces } in &chunk {
-                        let part_data = data.split_to(pieces.len() * piece_bytes);
+                    for part @ ChunkPart { entry, first_position, .. } in &chunk {
+                        let part_data = data.split_to(part.count_pieces() * piece_bytes);
                         storage.cache.store_pieces(role, entry, *first_position, &part_data)?;
-                        piece_count += pieces.len();
+                        piece_count += part.count_pieces();
                     }
                     Ok(())
                 };
@@ -247,13 +255,15 @@ impl CacheWriter {
 }
 
 fn digest_chunk(chunk: &[ChunkPart], data: &[u8], piece_bytes: usize) -> Vec<Hash> {
-    let pieces = chunk.iter().flat_map(|part| part.pieces.iter().map(|&piece| (&part.entry.encoding_hash, piece)));
+    let pieces = chunk
+        .iter()
+        .flat_map(|part| part.as_fill_part().pieces.iter().map(|&piece| (&part.entry.encoding_hash, piece)));
     pieces.zip(data.chunks(piece_bytes)).map(|((hash, piece), bytes)| digest_piece(hash, piece, bytes)).collect()
 }
 
 /// The parts of `chunk` are consecutive pieces of one clip version.
 async fn read_chunk(received: ReceivedPieces, chunk: &[ChunkPart], piece_bytes: usize) -> io::Result<Bytes> {
-    let (position, piece_count) = (chunk[0].first_position, chunk.iter().map(|part| part.pieces.len()).sum::<usize>());
+    let (position, piece_count) = (chunk[0].first_position, chunk.iter().map(ChunkPart::count_pieces).sum::<usize>());
     let mut data = vec![0; piece_count * piece_bytes];
     run_blocking(move || received.read_pieces(position, &mut data).map(|()| data.into())).await
 }

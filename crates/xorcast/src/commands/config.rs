@@ -1,11 +1,11 @@
 //! `xorcast config`
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use xorcast_api::ApiError;
-use xorcast_net::{Address, AdvertisedAddress, AdvertisedAddresses, ClusterConfig, replace_file};
+use xorcast_net::{Address, AdvertisedAddress, AdvertisedAddresses, BaseUrl, ClusterConfig, replace_file};
 
 use crate::api_command::{ApiArguments, block_on};
 use crate::config_change::{ConfigChange, lock_directory, save_public_files};
@@ -80,6 +80,18 @@ enum Action {
         #[arg(long, value_name = "ADDRESSES", value_delimiter = ',', default_value = "443,[::]:443")]
         listen: Vec<String>,
     },
+    /// Let phones fill their caches through a CDN.
+    Cdn {
+        /// The CDN's address, as https://HOST[:PORT][/PATH].
+        #[arg(value_name = "URL", required_unless_present = "disable")]
+        fill_base_url: Option<BaseUrl>,
+        /// A PEM file with the authority of the CDN's certificate, unless that is a public one.
+        #[arg(long, value_name = "FILE")]
+        ca_certificate: Option<PathBuf>,
+        /// Let phones fill from the origins again.
+        #[arg(long, conflicts_with_all = ["fill_base_url", "ca_certificate"])]
+        disable: bool,
+    },
     /// Commit the edits of the configuration file.
     Apply,
     /// Replace the configuration file with the cluster's.
@@ -142,6 +154,14 @@ pub fn run(Arguments { api, wait, action }: Arguments) -> anyhow::Result<()> {
                 for replica in config.coordinators.iter().rev().take(hosts.len()).filter(|_| !allow_unreachable) {
                     check_host(&replica.api_address).await?;
                 }
+            }
+            Action::Cdn { fill_base_url, ca_certificate, .. } => {
+                let read_file = |path: PathBuf| {
+                    std::fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
+                };
+                let pem = ca_certificate.map(read_file).transpose()?;
+                config.fill_ca_certificate = pem.map(|pem| pem.replace(['\r', '\u{feff}'], ""));
+                config.fill_base_url = fill_base_url;
             }
             Action::Nginx { .. } => unreachable!("it needs no cluster"),
             Action::Move { role, index, host, first_port } => move_server(&mut config, role, index, &host, first_port)?,

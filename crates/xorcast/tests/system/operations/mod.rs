@@ -7,6 +7,8 @@ mod archives;
 mod attendance;
 #[cfg(target_os = "linux")]
 mod blocked_replica;
+#[cfg(target_os = "linux")]
+mod cdn;
 mod histories;
 #[cfg(target_os = "linux")]
 mod lost_changes;
