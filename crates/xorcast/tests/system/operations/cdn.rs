@@ -66,8 +66,10 @@ EOF
 
 #[tokio::test]
 async fn phones_fill_through_nginx_and_from_the_origin_when_it_lies_or_stops() {
-    let _permit = crate::acquire_cluster_permit().await;
+    let permit = crate::acquire_cluster_permit().await;
     if !run_in_namespaces() {
+        // The script takes its own permit in this process, which can have only one.
+        drop(permit);
         run_cluster_script(&format!("nginx_config='{NGINX_CONFIG}'\n{SCRIPT}")).await;
     }
 }

@@ -1,0 +1,37 @@
+# The origin's disk: reading ahead, and keeping recovery pieces
+
+## Reading ahead
+
+**Problem.** The pacer read each piece itself. With 1 ms per read, all phones together got 67 kB per ms: 0.54 Gbit/s. The cap of 10 Gbit/s is 18,600 pieces a second, so it needs a queue depth of 19.
+
+| Option | |
+| --- | --- |
+| `posix_fadvise`, then read in the pacer | A miss still stops every phone, and copies and hashes stay on one thread |
+| Read after the charge, in each connection's task | Reads that end together reach the sockets together, above the cap |
+| **Build the next 20 ms of chunks on 64 threads** | The state machine still decides the order, and charges at the send |
+
+A transfer whose chunk is pending yields to the next. Waiting for it would keep the order exact, but every new grant would idle the cap for one latency.
+A stalled read used to silence the origin, which sent its phones to another. Keepalives now continue, so the fetch is rejected after the same 0.45 s.
+
+Eight phones fetch 150 MB each. The origin has 2 cores and the phones 4, on a machine at a load average of 90. `LD_PRELOAD` adds the latency to each read of a piece.
+The rate is that between 5% and 95% of the bytes. Only 0.4.0 is a release build.
+
+| | Warm, Gbit/s | CPU s per GB | 1 ms per read, Gbit/s |
+| --- | --- | --- | --- |
+| 0.4.0 | 9.0 to 9.4 | 1.22 to 1.26 | 0.5 (one run) |
+| Before, as a dev build | 7.4, 8.4 | 1.39, 1.50 | |
+| Reading ahead | 6.8 to 7.0 | 1.83 to 1.85 | 6.0 to 6.3 |
+
+The latency no longer limits the rate; the CPU does. Reading ahead costs a warm origin about a quarter more of it: a chunk changes threads, and leaves the processor's cache while it waits.
+
+## Recovery pieces
+
+They were in unlinked files, so a restart encoded and hashed the catalog again. A clip of 10 MB or more now has a named sparse file. The background encoder syncs it, and then
+appends the checksums and digests, so no fetch waits for a sync. Damage deletes the file. The store's format version is unchanged, and 0.4.0 ignores the directory.
+
+| Restart with 8 clips of 150 MB | CPU s | Read | Written |
+| --- | --- | --- | --- |
+| 0.4.0 | 16.0 | 6.0 GB | 2.4 GB |
+| Now | 1.2 | 1.2 GB | 0 |
+
+The rest is the verification of the source pieces. Damage in the recovery pieces is found only when one is read.
