@@ -29,3 +29,6 @@ requests that are open for other clips lower its expected airtime (`estimate_pri
 
 The median completion time rises: from 3.7 to 11.7 s in the first row, and from 8.4 to 9.5 s in the third. Startup does not change, except in the mass
 move, where more requests are open when their phones enter the full cell: 57.6% start within 1 s instead of 58.9%.
+
+A waiting request also holds its reserves at the origin for longer. Two stored small venues, in which the outage reserve refuses most requests, fell from 35.9% to 33.8% and from 37.5%
+to 34.2%. A cell now stops waiting for one deadline after a reserve has refused one of its requests. The table above predates that.

@@ -1,0 +1,60 @@
+# Following the loss account
+
+## Where requests are refused
+
+One run each of `xorcast simulate`, seed 1, with waiting for partners. Sharers' fills are complete.
+
+| | 20 `mixed` cells | 13 cells, 60% move to one |
+| --- | --- | --- |
+| Refused points | 18 | 41 |
+| By the price | 15 | 36, of which 28 in the full cell |
+| By an origin reserve | 2.3 | 4.5, all by that for moves |
+| By playback times | 0.4 | 0 |
+
+## Trials
+
+The workload is `mixed` with cells of 700, 1,000, 1,300 and 1,800 phones, no moves, and complete fills on sharers. It has no outage reserve, and so two stall
+reserves. Each entry is one run against the same files, as the change of the served and the coded share in points, from 78.6% and 55.6%. Differences below 1 point are noise.
+
+| Change | Result |
+| --- | --- |
+| No playback times after the first segment; after the third | +1.3, +4.2; +0.9, +2.7. Only 7% and 29% then start within 1 s |
+| `tolerated_stall_s = 0` | +1.0, +3.5 |
+| `MIN_OCCUPANCY` 0.8; 0.48; 0.4 with `FINAL_OCCUPANCY` 1.1 | -4.2, -5.8; -0.3, +1.0; -1.0, +1.6 |
+| `FINAL_OCCUPANCY` 1.0 | +0.2, +0.4 |
+| `SIZE_EXPONENT` 0.9 | +1.4, +0.7, and 1.1 points fewer bytes |
+| No coverage of the tail, and no second holders | +1.4, +2.2 |
+| `DEMAND_FACTOR` 2; 3 | **+2.3, +4.0**; -0.4, +5.9, with a startup p99 of 4 s |
+| `DEMAND_FACTOR` 2 and `SIZE_EXPONENT` 0.8 | +1.5, +1.6 |
+
+These had allocations by cell size and a size exponent of 0.8, from 81.1% and 56.3%:
+
+| Change | Result |
+| --- | --- |
+| Waiting for partners at every backlog | -0.1, +0.2 |
+| The playback list counts on a gain of 1.3 from XORs | -0.3, +1.9 |
+| `PLAIN_DISCOUNT` 0.75 | -0.5, +0.7 |
+
+Wrong guess: that playback times and the stall reserve hold the missing points. Giving up either gains about one, and costs a property that users see.
+
+## The allocation's demand
+
+| `DEMAND_FACTOR` | 4 reference cells | 4 `unforecast` cells |
+| --- | --- | --- |
+| 1.25 | 86.2%, 75.6% | 84.7%, 67.1% |
+| 1.6, with the tail's coverage forced | 86.2%, 74.1% | |
+| 2, with the tail's coverage forced | 85.5%, 70.9% | 84.7%, 68.6% |
+| 2 | 80.3%, 71.8% | 84.7%, 68.6% |
+
+A higher demand helps where sizes differ, because it moves the quota from large clips, which the price refuses at the peak, to small ones. With equal sizes it
+only loses, and at 2 the model drops the tail's coverage, which costs 5 points that it does not predict. The factor is therefore multiplied by the root mean square of the requested sizes
+over their mean: about 1.0 in the reference venue, 1.2 in `unforecast` and 1.4 in `mixed`. The fluctuation of a burst's bytes grows by that ratio, but applying it
+to the whole demand is a fit to these runs.
+
+## The mass move
+
+`coded` serves 59.2%, and `multicast` 56.5%. The full cell has 42% of the requests and serves a third of them, mostly by plain multicast of the top clips. Its bus carries about 19 clips
+in one window, so by arithmetic XORs could add at most 2 points there.
+
+The reserve for moves assumes that a request stays for half of its deadline. A trial booked only the time that the backlog needs, and served in order of due time while phones were
+leaving. It served 58.5%, so the booked stay is not what binds that reserve.
