@@ -17,15 +17,32 @@ struct Egress {
 /// Runs ten connections that write as often as they may, up to once per millisecond, for 60 s. A rescue of 100 kB
 /// arrives every `fetch_interval_ms`.
 fn simulate_writes(link_bytes_per_second: Option<f64>, fetch_interval_ms: u64, kickoff_ms: u64) -> Egress {
+    simulate_load(
+        link_bytes_per_second,
+        60_000,
+        kickoff_ms,
+        |elapsed_ms| {
+            if elapsed_ms % fetch_interval_ms == 0 { 100 } else { 0 }
+        },
+    )
+}
+
+/// `count_pieces` returns the size, in pieces of 1 kB, of the rescue that arrives in each millisecond.
+fn simulate_load(
+    link_bytes_per_second: Option<f64>,
+    duration_ms: u64,
+    kickoff_ms: u64,
+    count_pieces: impl Fn(u64) -> u16,
+) -> Egress {
     let config = OriginConfig { link_bytes_per_second, connection_window_bytes: None, ..create_config(0, 1) };
     let (mut origin, mut egress) = (start_origin(START, config), Egress::default());
     let (mut outputs, mut unsent_bytes) = (Vec::new(), [0; 10]);
-    for elapsed_ms in 0..60_000 {
+    for elapsed_ms in 0..duration_ms {
         let now = get_time(elapsed_ms);
         origin.set_placement(now, elapsed_ms < kickoff_ms);
-        if elapsed_ms % fetch_interval_ms == 0 {
-            let grant = sign_grant(create_grant(elapsed_ms, 100, Priority::Rescue, now));
-            let request = verify_fetch(elapsed_ms, grant, query_pieces(0..100));
+        if let piece_count @ 1.. = count_pieces(elapsed_ms) {
+            let grant = sign_grant(create_grant(elapsed_ms, piece_count, Priority::Rescue, now));
+            let request = verify_fetch(elapsed_ms, grant, query_pieces(0..piece_count));
             origin.handle_request(now, ConnectionId(10 + elapsed_ms), request, &mut outputs);
         }
         for (index, byte_count) in (0..).zip(&mut unsent_bytes).filter(|(_, byte_count)| **byte_count == 0) {
@@ -76,6 +93,27 @@ fn writes_on_a_link_of_unknown_rate_get_the_time_between_fetches() {
         let percent = 100 * sum_bytes(&simulate_writes(None, fetch_interval_ms, u64::MAX).writes) / max_bytes;
         assert!(expected_percent.contains(&percent), "{percent}% with a fetch every {fetch_interval_ms} ms");
     }
+}
+
+/// Fills pause for twice the cap's time of the fetched bytes, and for at most 12 s and half of the time.
+/// The simulation ends each pause at the next millisecond: 1,000 and 10,000 pauses of 4.1 ms, and 8,800 of 10 ms after 24 s.
+#[test]
+fn pauses_follow_a_steady_load_and_leave_the_fills_half_of_the_time() {
+    for (piece_count, fetch_interval_ms, expected_s) in [(2, 200, 5.0), (2, 20, 50.0), (10, 20, 112.0 + 8.8)] {
+        let count_pieces = |elapsed_ms| if elapsed_ms % fetch_interval_ms == 0 { piece_count } else { 0 };
+        let writes = simulate_load(None, 200_000, u64::MAX, count_pieces).writes;
+        let paused_s = 200.0 - sum_bytes(&writes) as f64 / (10_000 * WRITE_BYTES) as f64;
+        assert!((paused_s - expected_s).abs() < 0.1, "fills pause for {paused_s} s; expected {expected_s} s");
+    }
+}
+
+#[test]
+fn starved_writes_resume_within_the_drain_time_after_the_last_fetch() {
+    let count_pieces = |elapsed_ms| if elapsed_ms < 40_000 && elapsed_ms % 100 == 0 { 100 } else { 0 };
+    let Egress { writes, fetches } = simulate_load(None, 60_000, u64::MAX, count_pieces);
+    let (resumed_at, last_fetch_time) = (writes[0].0, fetches.last().unwrap().0);
+    assert!(resumed_at >= get_time(40_000) && resumed_at.seconds_since(last_fetch_time) <= 2.0, "{resumed_at:?}");
+    assert_eq!(sum_bytes(&writes), (get_time(60_000) - resumed_at).as_millis() as u64 * 10 * WRITE_BYTES);
 }
 
 #[test]

@@ -1,9 +1,11 @@
 //! Fills in the placement phase, beside fetches and at the end of that phase.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
+use tokio::time::error::Elapsed;
 use xorcast_net::{Connector, Scope, ServerRole};
+use xorcast_origin_client::FillError;
 use xorcast_origin_client::protocol::MAX_RESPONSE_BYTES;
 
 use crate::cluster::*;
@@ -86,6 +88,32 @@ async fn fills_in_the_placement_yield_to_rescues() {
         results = rescues => assert!(results.iter().all(Result::is_ok)),
         () = fills => panic!("fills do not yield to rescues"),
     }
+}
+
+/// The client's read timeout is 30 s. A phone repeats a failed download after a backoff.
+#[tokio::test]
+async fn fill_that_rescues_starve_times_out_and_succeeds_after_them() {
+    let cluster = Cluster::start(1).await;
+    let (clip, pieces) = (cluster.upload_clip(1_000_000).await, Vec::from_iter(0..2500));
+    let mut client = cluster.create_fill_client();
+    let repeat_rescue = async |_| loop {
+        cluster.fetch_pieces(0, &clip, &pieces).await.unwrap();
+    };
+    let find_error = async {
+        loop {
+            if let Err(error) = client.download_pieces(&clip.hash, &pieces, None).await {
+                break error;
+            }
+        }
+    };
+    tokio::select! {
+        _ = join_all((0..8).map(repeat_rescue)) => unreachable!("the rescues never end"),
+        error = tokio::time::timeout(Duration::from_secs(300), find_error) => {
+            let error = error.expect("the rescues do not starve the fill");
+            assert!(matches!(&error, FillError::Transport { cause, .. } if cause.is::<Elapsed>()), "{error}");
+        }
+    }
+    assert!(client.download_pieces(&clip.hash, &pieces, None).await.unwrap() == clip.encode_pieces(&pieces));
 }
 
 #[tokio::test]
