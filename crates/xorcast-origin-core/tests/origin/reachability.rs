@@ -230,3 +230,13 @@ fn random_faults_and_backlogs_never_exceed_the_cap_and_every_phone_recovers() {
         venue.assert_latency(28_000, 2500);
     }
 }
+
+#[test]
+fn phone_stays_at_the_only_slow_origin_that_it_reaches() {
+    let mut venue = Venue::new(2, 1);
+    venue.add_phone(0b10, 0, Duration::from_millis(300));
+    venue.cluster.node_delays_ms.extend([(FIRST_ORIGIN, 110), (FIRST_ORIGIN + 1, 110)]);
+    venue.assert_latency(8000, 2500);
+    venue.reset_latencies();
+    venue.assert_latency(30_000, 100);
+}
