@@ -3,6 +3,7 @@
 use std::fmt::Debug;
 use std::time::Duration;
 
+use minicbor::Decoder;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use xorcast_proto::cbor::{DecodeCbor, EncodeCbor, count_cbor_bytes, decode_cbor, encode_cbor};
@@ -223,9 +224,30 @@ fn malformed_frames_name_the_cause() {
     assert_eq!(FrameHeader::parse(&[0x11, 0, 0, 0, 0, 0xff, 0xff, 0x04]), Err(FrameError::MalformedHeader));
 }
 
+/// Returns the bytes that the next value of `encoding` has for fields which that of `input` omits or sets to null.
+fn count_default_bytes(input: &mut Decoder, encoding: &mut Decoder) -> usize {
+    let skip_values = |decoder: &mut Decoder, count: u64| {
+        let start = decoder.position();
+        (0..count).for_each(|_| _ = decoder.skip());
+        decoder.position() - start
+    };
+    let (Ok(Some(input_count)), Ok(Some(count))) = (input.probe().array(), encoding.probe().array()) else {
+        let is_null = input.probe().null().is_ok();
+        skip_values(input, 1);
+        return usize::from(is_null) * skip_values(encoding, 1);
+    };
+    _ = (input.array(), encoding.array());
+    let byte_count: usize = (0..input_count.min(count)).map(|_| count_default_bytes(input, encoding)).sum();
+    skip_values(input, input_count.saturating_sub(count));
+    byte_count + skip_values(encoding, count.saturating_sub(input_count))
+}
+
 fn assert_round_trip<T: EncodeCbor + DecodeCbor + PartialEq + Debug>(bytes: &[u8]) {
     if let Ok(Some(message)) = decode_cbor::<T>(bytes) {
-        assert_eq!(decode_cbor(&encode_cbor(&message)).unwrap(), Some(message));
+        let encoding = encode_cbor(&message);
+        let max_length = bytes.len() + count_default_bytes(&mut Decoder::new(bytes), &mut Decoder::new(&encoding));
+        assert!(encoding.len() <= max_length, "{bytes:02x?} is encoded as {encoding:02x?}");
+        assert_eq!(decode_cbor(&encoding).unwrap(), Some(message));
     }
 }
 
