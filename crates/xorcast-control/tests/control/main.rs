@@ -13,6 +13,7 @@ mod consent;
 mod delayed_reports;
 mod demand;
 mod evictions;
+mod format_fixture;
 mod issued_tokens;
 mod legacy;
 mod origins;

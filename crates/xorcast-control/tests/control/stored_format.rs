@@ -9,13 +9,18 @@ use xorcast_proto::*;
 
 use crate::venue::create_publication;
 
-#[test]
-fn commands_and_the_state_survive_their_encoding() {
+/// Returns commands that an empty state accepts in this order.
+pub fn list_applicable_commands() -> Vec<Command> {
     let (mut commands, mut state) = (list_commands(), VenueState::default());
     state.apply(&commands[0]);
     commands.insert(1, state.compute_allocation(&VenueParameters::reference(50)));
-    state = VenueState::default();
-    for command in commands {
+    commands
+}
+
+#[test]
+fn commands_and_the_state_survive_their_encoding() {
+    let mut state = VenueState::default();
+    for command in list_applicable_commands() {
         assert_eq!(decode_stored::<Command>(&encode_stored(&command)).unwrap(), command);
         assert!(!matches!(state.apply(&command), Response::Rejected(_)), "{command:?}");
         assert_eq!(decode_stored::<VenueState>(&encode_stored(&state)).unwrap(), state);
