@@ -37,7 +37,7 @@ impl<'a> ConfigChange<'a> {
     pub async fn load_with_token(api: &'a ApiArguments, wait: &WaitArguments, token: &Token) -> anyhow::Result<Self> {
         let local = ClusterConfig::load(&api.config)?;
         let client = wait.configure_client(ApiClient::for_cluster(&local, token)?);
-        let committed = ClusterConfig::parse(&client.get_config().await?).context("the cluster's configuration")?;
+        let committed = parse_committed_config(&client.get_config().await?, &local).await?;
         Ok(Self { api, timeout: wait.get_timeout(), client, local, committed, is_exclusive: false })
     }
 
@@ -163,6 +163,18 @@ impl<'a> ConfigChange<'a> {
     pub fn print_result(&self, config: &ClusterConfig, text: String) -> anyhow::Result<()> {
         self.api.print_result(&serde_json::json!({ "revision": config.revision, "message": text }), |_| text)
     }
+}
+
+/// A later release can have further keys. They have their defaults, and so may be dropped, while a server of this one runs.
+async fn parse_committed_config(text: &str, local: &ClusterConfig) -> anyhow::Result<ClusterConfig> {
+    let result = ClusterConfig::parse(text);
+    if result.is_err() {
+        let survey = ClusterSampler::new(local)?.fetch_survey().await;
+        if survey.list_running_servers().any(|(_, report)| report.version == env!("CARGO_PKG_VERSION")) {
+            return Ok(ClusterConfig::parse_known_keys(text)?);
+        }
+    }
+    result.context("cannot read the cluster's configuration; use the executable of the servers' release")
 }
 
 /// Copies the file of the outdated `revision`, which is about to be replaced.

@@ -38,6 +38,7 @@ async fn servers_upgrade_one_at_a_time_and_serve_phones_of_both_releases() {
         for server in coordinator-2 origin-1 radio-0; do upgrade_server $server; done
         wait_until "grep 'later command has the response.*Done' coordinator-?.log"
         [[ $(xorcast status | grep -Ec '^(replica|origin) . +99.0.0 ') == 5 ]]
+        expect_error "use the executable of the servers' release" xorcast config set origin_mbit_s=0.7
         run_later xorcast config set origin_mbit_s=0.7
         grep later_key cluster.toml
         wait_for_load

@@ -1,0 +1,26 @@
+# Upgrading one server at a time
+
+**Problem.** [Protocol 5](protocol-5.md) and [command levels](store-migration.md) were designed for mixed releases, but no two releases had ever run together.
+
+**What was still in the way**, found by reading:
+
+| Obstacle | Remedy |
+| --- | --- |
+| Servers parsed each other's `cluster.toml` strictly. One new key with a default would have made an earlier replica refuse the later one's connections, and call it incompatible | Text from another server is read by its known keys. An operator's file stays strict |
+| An earlier server would then drop a new key's value, and disagree under the same revision | Only moves are committed while the versions differ |
+| The API's bodies refuse unknown fields, and the log stores some of them | A new field there is omitted at its default. The fixture of format 5 checks that |
+| An operator could not see when the next server may stop | `xorcast status --wait` |
+| Nobody knew the phones' versions, and a rejected app got `Unauthorized` | The handshake has the release; `min_phone_version`; `UpgradeRequired` |
+
+**A second executable** for the test:
+
+| Option | Verdict |
+| --- | --- |
+| A Cargo feature, or an environment variable | Product code would have a test's messages and commands. A feature also rebuilds every crate, optimized |
+| The previous release | None has protocol 5 |
+| **An edited copy of the source** (`scripts/check-upgrade`) | It uses the real decoders and derives. It shares the test build's dependencies, and its own crates are not optimized. An edit that no longer matches fails the script |
+
+RESULTS
+
+**Limits.** Servers need the same protocol version, so a version 6 would need an outage again, or a range in their reports. The phone counts are of connected phones, and omit suspended apps that a replica has disconnected.
+The command level rises as soon as the last replica is upgraded, which ends the way back; a manual step would keep it open, but would be forgotten.
