@@ -22,3 +22,4 @@ The first origin stopped the cluster with a conflict. The restore then lost noth
 
 **Tests.** `operations::archives::empty_replicas_serve_nobody_before_every_origin_has_answered` (system), in which the origin that answers has an empty disk too.
 In the Raft simulation, two ninths of the seeds end with the loss of every disk but one origin's, which is down or cut off. The defect `SkipsAbsentOrigins` is the earlier rule, and a test requires that it loses a confirmed write.
+Seeds 0 to 499 pass, 124 of them with this case.

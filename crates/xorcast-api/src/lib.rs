@@ -14,6 +14,7 @@ mod demand;
 mod expected_version;
 mod origins;
 mod readiness;
+mod rehearsal;
 mod tokens;
 mod types;
 
@@ -31,5 +32,6 @@ pub use demand::*;
 pub use expected_version::ExpectedVersion;
 pub use origins::*;
 pub use readiness::*;
+pub use rehearsal::*;
 pub use tokens::*;
 pub use types::*;

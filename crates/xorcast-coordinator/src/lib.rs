@@ -44,6 +44,7 @@ mod problems;
 mod proofs;
 mod query_cache;
 mod raft_transport;
+mod rehearsal;
 mod replica_driver;
 mod restore;
 mod retention;

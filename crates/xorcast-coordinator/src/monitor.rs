@@ -67,6 +67,7 @@ impl Default for RadioReports {
 #[derive(Default)]
 pub struct Monitor {
     pub radio_reports: RadioReports,
+    pub rehearsal: crate::rehearsal::Rehearsal,
     pub observations: Mutex<Observations>,
     pub placement: QueryCache<PlacementProgress>,
     pub readiness: QueryCache<Readiness>,

@@ -182,6 +182,10 @@ async fn forward_messages(
                 PhoneMessage::RequestProof { range, is_urgent } => {
                     services.proofs.answer_request(context, (range, is_urgent), sender)
                 }
+                PhoneMessage::Rehearsal(report) => {
+                    let phone = session.lock().router.get_phone();
+                    context.monitor.rehearsal.record_report(phone, report);
+                }
                 PhoneMessage::Echo { id } => _ = sender.send(&CoordinatorMessage::EchoReply { id }),
                 message => {
                     let mut session = session.lock();

@@ -232,6 +232,8 @@ pub enum PhoneMessage {
         #[n(1)]
         is_urgent: bool,
     },
+    #[n(70)]
+    Rehearsal(#[n(0)] crate::RehearsalReport),
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode, IntoStaticStr)]
@@ -425,6 +427,8 @@ pub enum CoordinatorMessage {
         #[n(1)]
         quota_bytes: u64,
     },
+    #[n(70)]
+    Rehearse(#[n(0)] Box<crate::RehearsalInvitation>),
 }
 
 impl PhoneMessage {

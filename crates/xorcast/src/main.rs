@@ -35,6 +35,7 @@ mod commands {
     pub mod plan;
     pub mod radio;
     pub mod readiness;
+    pub mod rehearse;
     pub mod restore;
     pub mod run;
     pub mod seats;
@@ -107,6 +108,8 @@ define_subcommands! {
     Status => status,
     /// Show the placement's progress, and which clips each cell could rebuild.
     Readiness => readiness,
+    /// Make consenting phones request clips before a match, and show what is served.
+    Rehearse => rehearse,
     /// List how many phones requested each clip, and export the next forecast.
     Demand => demand,
     /// Serve the live dashboard to a browser on this machine.

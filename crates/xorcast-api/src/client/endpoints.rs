@@ -33,6 +33,18 @@ impl ApiClient {
         Ok(send_once(request.timeout(timeout)).await?.json().await?)
     }
 
+    /// With `plan`, first starts that rehearsal at `replica`. It makes one attempt.
+    pub async fn query_rehearsal(
+        &self,
+        replica: ReplicaIndex,
+        plan: Option<&crate::RehearsalPlan>,
+        timeout: Duration,
+    ) -> Result<crate::RehearsalStatus, ApiError> {
+        let build_request = |method| self.build_request(usize::from(replica.0), method, crate::REHEARSAL_PATH);
+        let request = plan.map_or_else(|| build_request(Method::GET), |plan| build_request(Method::PUT).json(plan));
+        Ok(send_once(request.timeout(timeout)).await?.json().await?)
+    }
+
     pub async fn get_origin_policy(&self) -> Result<OriginPolicy, ApiError> {
         self.get_json("/v1/origin-policy").await
     }

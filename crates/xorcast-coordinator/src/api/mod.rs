@@ -16,6 +16,7 @@ mod openapi;
 mod operations;
 mod origins;
 mod radios;
+mod rehearsal;
 mod requests;
 mod status;
 mod stored_files;
@@ -95,6 +96,8 @@ fn build_router(context: Arc<Context>) -> Router {
         ("/v1/peering", put(operations::set_peering), Operate, Linearizable),
         ("/v1/cell-forecasts", get(requests::list_cell_forecasts), View, Linearizable),
         ("/v1/cell-forecasts", put(requests::set_cell_forecasts), Edit, Linearizable),
+        (xorcast_api::REHEARSAL_PATH, get(rehearsal::get_rehearsal), View, CaughtUp),
+        (xorcast_api::REHEARSAL_PATH, put(rehearsal::start_rehearsal), Operate, Linearizable),
         ("/v1/seats", get(operations::list_seats), View, Linearizable),
         ("/v1/seats", put(operations::import_seats), Operate, Linearizable),
         ("/v1/tokens", get(tokens::list_tokens), Operate, Linearizable),

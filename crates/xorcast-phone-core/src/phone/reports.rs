@@ -94,6 +94,8 @@ pub(super) struct RequestReporter {
     /// A replica's time in its latest message, and the phone's time at which it was read.
     pub replica_time: Option<(Timestamp, Timestamp)>,
     clock_tolerance: Duration,
+    /// The request with this serial is never opened, so its events are ignored.
+    pub unreported_serial: Option<RequestSerial>,
 }
 
 impl RequestReporter {
@@ -106,6 +108,9 @@ impl RequestReporter {
         limit: Duration,
         is_play: bool,
     ) {
+        if self.unreported_serial == Some(serial) {
+            return;
+        }
         self.recorded_sequence.get_or_insert(serial.0.saturating_sub(1));
         self.requests.push(OpenRequest {
             serial,

@@ -113,6 +113,19 @@ impl Phone {
         self.open_request(now, serial, clip_id, allows_low_rendition, None, outputs);
     }
 
+    /// Like [`Self::request_clip`], but the request enters neither the coordinator's statistics nor the demand.
+    pub fn request_unreported_clip(
+        &mut self,
+        now: Timestamp,
+        serial: RequestSerial,
+        clip_id: String,
+        allows_low_rendition: bool,
+        outputs: &mut Vec<Output>,
+    ) {
+        self.reporter.unreported_serial = Some(serial);
+        self.request_clip(now, serial, clip_id, allows_low_rendition, outputs);
+    }
+
     pub(super) fn open_request(
         &mut self,
         now: Timestamp,

@@ -316,6 +316,10 @@ impl Placement {
         }
     }
 
+    pub fn is_fill_allowed(&self) -> bool {
+        self.is_fill_allowed
+    }
+
     /// While this is `false`, the driver ends a download as soon as it can.
     pub fn is_download_permitted(&self) -> bool {
         self.is_fill_allowed

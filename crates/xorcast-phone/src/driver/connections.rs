@@ -308,6 +308,7 @@ impl super::Driver {
             match message {
                 Ok(CoordinatorMessage::Disconnect { reconnect_after }) => return Ok(reconnect_after),
                 Ok(CoordinatorMessage::Proof { range, digest }) => self.proofs.record_answer(&range, digest),
+                Ok(CoordinatorMessage::Rehearse(invitation)) => self.handle_invitation(replica, invitation),
                 Ok(CoordinatorMessage::EchoReply { id }) => tester.record_answer(id),
                 Ok(CoordinatorMessage::Catalog(message)) => self.catalog.handle_message(replica, *message),
                 Ok(CoordinatorMessage::DatagramKey(key)) => datagrams.set_key(&key),

@@ -29,6 +29,12 @@ const STALL_GRACE_PERIOD: Duration = Duration::from_millis(5);
 const UPLOAD_SAVE_INTERVAL: Duration = Duration::from_secs(1);
 const REVOCATION: Rejection = Rejection::Token(TokenError::Revoked);
 
+pub(super) enum RequestKind {
+    Download,
+    Play,
+    Rehearsal,
+}
+
 /// The tasks that perform outputs. The one for `origins` moves each item to a bounded queue at once, and the state
 /// machine has at most one job per download or offered clip.
 pub(super) struct OutputQueues {
@@ -168,11 +174,11 @@ impl Driver {
     }
 
     pub fn request_clip(self: &Arc<Self>, clip_id: &str, allows_low_rendition: bool) -> ClipRequest {
-        self.open_request(clip_id, allows_low_rendition, false)
+        self.open_request(clip_id, allows_low_rendition, RequestKind::Download)
     }
 
     pub fn play_clip(self: &Arc<Self>, clip_id: &str, allows_low_rendition: bool) -> ClipRequest {
-        self.open_request(clip_id, allows_low_rendition, true)
+        self.open_request(clip_id, allows_low_rendition, RequestKind::Play)
     }
 
     /// The app can have been suspended, or offline, until this call.
@@ -184,17 +190,24 @@ impl Driver {
         }
     }
 
-    fn open_request(self: &Arc<Self>, clip_id: &str, allows_low_rendition: bool, is_play: bool) -> ClipRequest {
+    pub(super) fn open_request(
+        self: &Arc<Self>,
+        clip_id: &str,
+        allows_low_rendition: bool,
+        kind: RequestKind,
+    ) -> ClipRequest {
         self.prepare_admission();
         let request = self.update_delivery_state(|state, now| {
             let serial = state.machine.allocate_serial(now);
             let (registry, control) = (self.gateway.get_registry().clone(), Arc::downgrade(self));
             let (publisher, request) = RequestPublisher::new(registry, serial, Some(control));
-            let open_request = if is_play {
-                publisher.mark_as_play();
-                Delivery::play_clip
-            } else {
-                Delivery::request_clip
+            let open_request = match kind {
+                RequestKind::Download => Delivery::request_clip,
+                RequestKind::Play => {
+                    publisher.mark_as_play();
+                    Delivery::play_clip
+                }
+                RequestKind::Rehearsal => Delivery::request_unreported_clip,
             };
             state.requests.insert(serial, publisher);
             self.connection_demands.send_replace(());

@@ -19,6 +19,7 @@ mod proofs;
 mod quota;
 mod radio;
 mod read_ahead;
+mod rehearsal;
 mod replica_sender;
 mod resumption;
 mod saves;
@@ -81,6 +82,7 @@ pub(crate) struct Driver {
     resumptions: watch::Sender<()>,
     /// Notified when a connection to a replica has died without a packet, as those to the origins then have.
     silent_failures: Notify,
+    invitations: rehearsal::Invitations,
     clock_polled_at: Mutex<Timestamp>,
     dialer: xorcast_net::Dialer,
     credentials: watch::Sender<Arc<Credentials>>,
@@ -161,6 +163,7 @@ impl Driver {
             deferred_link_count: AtomicUsize::new(0),
             resumptions: watch::Sender::default(),
             silent_failures: Notify::new(),
+            invitations: Default::default(),
             clock_polled_at: Mutex::new(xorcast_net::get_timestamp()),
             credentials: watch::Sender::new(credentials.clone()),
             app_token,
@@ -185,6 +188,7 @@ impl Driver {
 
         tasks.spawn(driver.clone().run_credential_writer(options.clone()));
         tasks.spawn(driver.clone().run_replica_links());
+        tasks.spawn(driver.clone().run_rehearsals());
         tasks.spawn(driver.clone().run_route_monitor());
         tasks.spawn(
             driver.clone().run_fetches(

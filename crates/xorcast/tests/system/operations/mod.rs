@@ -19,6 +19,7 @@ mod one_address;
 mod peering;
 mod privacy;
 mod publishing;
+mod rehearsal;
 mod renewal;
 mod repeated_commands;
 #[cfg(target_os = "linux")]

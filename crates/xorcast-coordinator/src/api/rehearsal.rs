@@ -1,0 +1,39 @@
+//! The handlers that start a rehearsal at this replica, and report on it.
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::{Extension, Json};
+use xorcast_api::{Phase, RehearsalPlan, RehearsalStatus};
+
+use super::audit::AuditEntry;
+use super::error::HttpError;
+use super::handler::{ContextState, JsonResult, query_state};
+
+const MAX_BURST_S: f64 = 3600.0;
+
+pub async fn get_rehearsal(State(context): ContextState) -> Json<RehearsalStatus> {
+    Json(context.monitor.rehearsal.get_status(context.config.venue.cell_count))
+}
+
+pub async fn start_rehearsal(
+    State(context): ContextState,
+    Extension(audit_entry): Extension<AuditEntry>,
+    Json(plan): Json<RehearsalPlan>,
+) -> JsonResult<RehearsalStatus> {
+    let RehearsalPlan { invited_share, burst_s, .. } = plan;
+    for (name, value, limit) in [("invited_share", invited_share, 1.0), ("burst_s", burst_s, MAX_BURST_S)] {
+        if !(0.0..=limit).contains(&value) {
+            return Err(HttpError::for_invalid_input(format!("{name} is {value}; expected 0 to {limit}")));
+        }
+    }
+    let Json((phase, clips)) = query_state(context.clone(), |_, state| (state.get_phase(), state.list_clips())).await?;
+    if phase != Phase::Placement {
+        let cause = format!("the phase is {}; a rehearsal needs the phase placement", phase.as_str());
+        return Err(HttpError::new(StatusCode::CONFLICT, cause));
+    } else if clips.is_empty() {
+        return Err(HttpError::new(StatusCode::CONFLICT, "the catalog is empty; publish the clips first"));
+    }
+    audit_entry.describe_request(format!("rehearse with a share of {invited_share} of the phones in {burst_s} s"));
+    crate::rehearsal::start_rehearsal(&context, plan, clips);
+    Ok(get_rehearsal(State(context)).await)
+}
