@@ -9,7 +9,7 @@ use xorcast_net::{CONFIG_FILE, ClusterConfig, Topology};
 
 /// Kills the shell's process group when the test closes the shell's standard input, or after a timeout in seconds.
 /// It is no child of the shell, whose `wait` can otherwise block on it after a process substitution.
-const WATCHDOG: &str = "( { read -rt 150 || kill -KILL 0; } <&0 & ); exec < /dev/null";
+const WATCHDOG: &str = "( { read -rt ${TIMEOUT_S:-150} || kill -KILL 0; } <&0 & ); exec < /dev/null";
 
 /// Returns the standard output and the standard error of `script`, which must succeed.
 pub fn run_script(directory: &Path, script: &str) -> String {
@@ -21,6 +21,7 @@ pub fn run_script(directory: &Path, script: &str) -> String {
         .current_dir(directory)
         .env_clear()
         .env("PATH", format!("{}:{}", executable_directory.display(), std::env::var("PATH").unwrap()))
+        .envs(std::env::var("XORCAST_SCRIPT_TIMEOUT_S").map(|timeout_s| ("TIMEOUT_S", timeout_s)))
         .process_group(0)
         .stdin(Stdio::piped())
         .stdout(output_file.try_clone().unwrap())

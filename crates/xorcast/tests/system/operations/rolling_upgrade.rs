@@ -41,7 +41,7 @@ async fn servers_upgrade_one_at_a_time_and_serve_phones_of_both_releases() {
         expect_error "use the executable of the servers' release" xorcast config set origin_mbit_s=0.7
         run_later xorcast config set origin_mbit_s=0.7
         grep later_key cluster.toml
-        wait_for_load
+        run_later wait_for_load
         check_outcomes 20
 
         stop_process ${pids[coordinator-2]}
