@@ -20,7 +20,9 @@
 | The previous release | None has protocol 5 |
 | **An edited copy of the source** (`scripts/check-upgrade`) | It uses the real decoders and derives. It shares the test build's dependencies, and its own crates are not optimized. An edit that no longer matches fails the script |
 
-RESULTS
+The copy builds in 90 s on a loaded machine. It has a further command and level, a key of `cluster.toml`, fields in messages, grants, reports and the snapshot, and messages of an unknown kind.
+The test upgrades three replicas, two origins and the radio while 12 phones overload the venue, with one later phone throughout. On 4 cores it takes 67 s: 387 requests played, the slowest in 15.4 s, and 11 were refused.
+On 2 cores it exceeded the scripts' usual 150 s. Its first run found one more obstacle: the earlier `xorcast config` could not read a later replica's configuration, so it could not have moved a server.
 
 **Limits.** Servers need the same protocol version, so a version 6 would need an outage again, or a range in their reports. The phone counts are of connected phones, and omit suspended apps that a replica has disconnected.
 The command level rises as soon as the last replica is upgraded, which ends the way back; a manual step would keep it open, but would be forgotten.
