@@ -46,10 +46,6 @@ impl<V: Clone> PhoneMap<V> {
         Arc::make_mut(&mut self.0[find_shard(phone)]).entry(phone)
     }
 
-    pub fn remove(&mut self, phone: &PhoneId) -> Option<V> {
-        Arc::make_mut(&mut self.0[find_shard(*phone)]).remove(phone)
-    }
-
     pub fn iter(&self) -> impl Iterator<Item = (&PhoneId, &V)> + Clone {
         self.0.iter().flat_map(|shard| shard.iter())
     }
