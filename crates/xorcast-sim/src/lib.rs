@@ -63,7 +63,7 @@ pub fn simulate_schedule(options: &GeneratorOptions) -> Result<Report, Simulatio
 /// In any schedule, a request may be late if it lost its radio on a link that could not carry the remainder.
 pub fn has_schedule_failed(report: &Report, is_inside_envelope: bool) -> bool {
     let is_permitted = |rule| match rule {
-        "late" => !is_inside_envelope || report.are_late_requests_on_slow_links(),
+        "late" | "late_play" => !is_inside_envelope || report.are_late_requests_on_slow_links(),
         rule => !is_inside_envelope && rule == "publish_delayed_by_quorum_loss",
     };
     let mut violations = report.verdicts.iter().flat_map(|verdict| &verdict.violations);
