@@ -15,6 +15,7 @@ The testers' scripts that these files mention are not in the repository.
 - [Relays with slow transmitters make requests late](bugs/relay-with-slow-radio.md)
 - [Slow and damaged storage can still be accepted as a cache hit](bugs/slow-cache-check-without-readmission.md)
 - [A few fast measurements let a burst overbook the bus](bugs/first-measurements-overbook-bus.md)
+- [On unequal links, a cell's fault can make requests late](bugs/slow-links-with-cell-fault.md)
 - [With a small quota, a season ends with fewer rebuildable clips than a fresh venue has](bugs/small-quota-season-loses-coverage.md)
 - [Phones that resume reading together get their buffered data above the cap](bugs/stalled-readers-exceed-cap.md)
 - [Requests are late when stalls coincide with a sharer loss at its limit](bugs/stalls-with-tolerated-sharer-loss.md)
@@ -38,7 +39,6 @@ The manual states these, and their tests keep their assertions.
 ## Fixed
 
 - [Poster reads make an accepted request late](bugs/posters-delay-accepted-request.md)
-- [On unequal links, a cell's fault can make requests late](bugs/slow-links-with-cell-fault.md)
 - [The last pieces of a request waited on a slow link](bugs/last-pieces-wait-on-slow-link.md)
 - [Replicas that have all lost their disks serve an empty cluster until an origin answers](bugs/empty-replicas-serve-before-origins.md)
 - [A fan who waited 15 s and left appeared nowhere](bugs/abandoned-requests-appear-nowhere.md)

@@ -35,10 +35,10 @@ The third row's parts were built together, and not measured apart. Pieces on a l
   This is an inference, and leaves [a bug](bugs/unmeasured-link-without-radio.md).
 - **Preferring measured relays** put all work on the first few. A saturated origin (workload 4391, 12 seeds) then served 33.6% instead of 36.0%. Larger first grants (32.5%), no exploration (33.4%) and evicting later (33.6%) did not help.
   Trying unmeasured relays first, until 16 are fast, gives 35.8%.
-- **The remaining loss of `crowd` has no single cause.** Seeds 1 and 2 serve 65.7 and 61.3%, against 70.7 and 67.1% on unlimited links, and 66.6 and 65.1% with only the rates unequal. They serve 66.0 and 61.0% if an unmeasured
+- **The remaining loss of `crowd` seemed to have no single cause**, which was [wrong](#the-loss-account). Seeds 1 and 2 serve 65.7 and 61.3%, against 70.7 and 67.1% on unlimited links, and 66.6 and 65.1% with only the rates unequal. They serve 66.0 and 61.0% if an unmeasured
   link counts as the median, 65.8 and 63.1% without the round trip's time reserve, and 65.3 and 61.6% if a phone fetches its own shortfall regardless of playback.
 
-## On new seeds
+## On new seeds, before the loss account
 
 One simulation each, of 20 cells. No request was late.
 
@@ -56,8 +56,55 @@ in earlier seeds, such requests had been accepted during the fault, or had links
 
 Real processes, one run each, before [the fix for fast links](bugs/fast-link-never-measured.md): a cell of `crowd` with 1,000 phones, 100 clips and 188 requests, at scale 200 on four cores, served 63.8% against the simulator's 65.4%; 200 phones served 84.0% against 81.3%. Both kept every promise.
 
+## The loss account
+
+The remaining loss did have one large cause. Four cells of `crowd`, seed 1, served 65.3% against 71.0% on unlimited links. Slow and fast phones lost equally, but the most popular quartile fell from 99.5 to 89.1%.
+
+| Loss | Evidence | Change | Gain by itself |
+| --- | --- | --- | --- |
+| Highlights were not placed by halftime | One of 168 MB was served 9 times instead of 34, with no cached byte. A pass waited for its slowest relay, which had 128 pieces | A relay's grant lasts 2 s of its link, and has 16 pieces before that is measured. The pacer allows for its senders' round trips | 65.3 to 67.8% |
+| Relays carried sole requesters' shortfalls | 52,000 pieces, or 5% of the airtime, against none | On a loaded bus, relays wait for the link's measurement, and take no spare work that is due after 4.2 s | With the next row: 43,000 pieces, and 64.4 to 64.9% |
+| First segments waited on unmeasured slow links | Startups of 2.6 to 7 s on links below 1.5 Mbit/s | Within 6 s, such a link counts as the cell's lowest percentile | Startup p99 from 1.41 to 1.02 s |
+| At the start of a burst, rescues of last segments preempted first ones | In 20 cells, 80% of the slow starts were in the first 10 s, when a playback grant waited 0.7 s | The shortfall of two segments is deadline work, ahead of the pace | Starts above 1 s in the first 10 s of six cells: 14 to 7 of 328 |
+| Probes had the players' priority | About 6% of the origin's pieces | They are spare work unless the request has a shortfall | 15 to 14 of those starts, which is noise |
+| 8% of the sharers are too distant to send | 174 sharers against 189 | None | |
+
+The second and third rows had an outage reserve of 0.22 cells, by a patch, because four cells without one book the whole origin and start slowly on any links (p99 3.5 s).
+
+**Failures.**
+
+- Keeping a sole requester's link saturated with rescues moved 9,000 pieces from spare to deadline work and saved few relayed ones: 64.0% against 64.9%, with a startup p99 of 1.54 s.
+- Three startup segments instead of two gave the same 7 slow starts. Not charging them to the cell's pace gave 11.
+- Startup grants without a window, and replacing each unmeasured relay after 1.6 s, collapsed an origin of 15 Mbit/s: the duplicates queued behind the originals, and one request took 36 s. A relay is now replaced only after a later grant has overtaken it.
+
+**Twenty cells**, one simulation each. Seed 11 was used to find the last three rows above; its first row precedes them. No request was late.
+
+| Seed | Links | Served | On unlimited links | Startup p99 below 100 ms |
+| --- | --- | --- | --- | --- |
+| 11, earlier | `crowd` | 56.7% | 58.5% | 2.93 s |
+| 11 | `crowd` | 56.7% | 58.3% | 1.53 s |
+| 11 | 5% slow; the other phones | 57.2% | 58.3% | 0.47 s |
+
+The startup still misses 1 s. A third of the slow starts are in the first 5 s, when an idle bus lets every cell accept large originals that only the origin holds. Admission does not test their playback times against the origin.
+Two cells of `reference`, seed 31, serve 85.7% against 85.6% before, with a startup p99 of 0.50 s against 0.39 s; that pair also spans unrelated changes.
+
+## Stress sweeps
+
+`random-links`, on new seeds each time. [The bug's file](bugs/slow-links-with-cell-fault.md) has the causes, of which the checker's explain most of the first step.
+
+| Code | Seeds | Failed |
+| --- | --- | --- |
+| Before | 300 | 23 |
+| The checker's corrections, and busy links | 200 | 3 |
+| Slack order at the origin, and no last pieces on slow links | 250 | 5 |
+| Distrust of the first measurements, and the radio's stall | 300 | 1, since fixed |
+| The same with plays | 120 | 3 |
+
+The preset therefore stays separate from `random`.
+
 ## Not done
 
-- One owner of the downlink for fetches, posters and fills. Fills and posters yield no measurement.
+- Fills and posters yield no measurement, and a fill pauses instead of following a rate.
 - A window for each sender that its receivers' reports grow.
 - Admission does not add up the relays' links, and the final fetch ignores the rate.
+- A measurement before the first decision.

@@ -1,8 +1,8 @@
-# On unequal links, a cell's fault made requests late
+# On unequal links, a cell's fault can make requests late
 
-State: fixed
+State: open. The causes below are removed, and a remainder is rare.
 
-With links and suspended apps, `random` failed 7 of the 150 seeds from 15000000, and 23 of the next 300. These were beyond the requests whose own link could not carry their remainder, which the envelope excludes.
+`random-links` failed 7 of the 150 seeds from 15000000, and 23 of the next 300. These were beyond the requests whose own link could not carry their remainder, which the envelope excludes.
 
 **Causes in the product.**
 
@@ -22,6 +22,9 @@ With links and suspended apps, `random` failed 7 of the 150 seeds from 15000000,
 - The origin's bytes counted as an upper bound of the remainder, which holds only if the radio delivers nothing. After a partial loss, the bound is now the unreadable part. That is loose for a clip that is readable only at its end; an exact remainder needs a new record.
 - The link's time included its handshake and its phone's pauses.
 
-**Result.** [links.md](../links.md#stress-sweeps) has the sweeps. [One cause](first-measurements-overbook-bus.md) remains.
+**Result.** [links.md](../links.md#stress-sweeps) has the sweeps.
 
-**Test.** `fault_of_a_cell_makes_no_request_late_on_unequal_links` (xorcast-sim).
+**Remainder.** Since the preset has plays, 3 of the 120 seeds from 15004000 each have one late tap that the checker does not attribute to its link. In 15004114, a request with a round trip of 2 s is late by 0.3 s.
+The two plays, in 15004005 and 15004115, were not traced. [Another cause](first-measurements-overbook-bus.md) needs no fault of the cell.
+
+**Tests** in xorcast-sim. `fault_of_a_cell_makes_no_request_late_on_unequal_links` has four of the first seeds. `fault_of_a_cell_makes_no_tap_late_on_a_link_that_barely_suffices` is expected to fail.

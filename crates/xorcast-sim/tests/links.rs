@@ -98,3 +98,29 @@ fn fault_of_a_cell_makes_no_request_late_on_unequal_links() {
         }
     });
 }
+
+/// journal/bugs/first-measurements-overbook-bus.md
+#[test]
+#[should_panic(expected = "known bug: the first measurements overbook the bus")]
+fn first_measurements_of_a_cell_make_no_request_late() {
+    let options = GeneratorOptions::from_seeded_preset(Preset::RandomLinks, 15002051).remove_plays();
+    let workload = generate_workload(&options).unwrap().apply_scale(DEFAULT_SCALE).unwrap();
+    let has_failed = (0..8).into_par_iter().any(|offset| {
+        let mut workload = workload.clone();
+        workload.scenario.seed += offset;
+        let report = xorcast_sim::simulate_without_files(&workload, &Default::default()).unwrap();
+        xorcast_sim::has_schedule_failed(&report, true)
+    });
+    assert!(!has_failed, "known bug: the first measurements overbook the bus");
+}
+
+/// journal/bugs/slow-links-with-cell-fault.md
+#[test]
+#[should_panic(expected = "known bug: a link that barely suffices after a cell's fault")]
+fn fault_of_a_cell_makes_no_tap_late_on_a_link_that_barely_suffices() {
+    let has_failed = [15004005, 15004114, 15004115].into_par_iter().any(|seed| {
+        let options = GeneratorOptions::from_seeded_preset(Preset::RandomLinks, seed);
+        test_fault_schedule(&options, true).unwrap().is_some()
+    });
+    assert!(!has_failed, "known bug: a link that barely suffices after a cell's fault makes a tap late");
+}
