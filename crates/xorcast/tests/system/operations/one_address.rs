@@ -32,8 +32,10 @@ const FUNCTIONS: &str = r#"
 "#;
 
 async fn run_isolated_script(script: &str) {
-    let _permit = crate::acquire_cluster_permit().await;
+    let permit = crate::acquire_cluster_permit().await;
     if !run_in_namespaces() {
+        // This is the child process, whose only permit the script may need.
+        drop(permit);
         run_cluster_script(&format!("{FUNCTIONS}\n{script}")).await;
     }
 }
