@@ -10,7 +10,7 @@ A suspended phone's kernel acknowledges keepalive probes, so its connections sta
 Only a message shows that an app runs. A phone already sent a `Status` every 10 s to a random replica. It now takes its replicas in turn, so each knows when
 the next one is due, and a running phone costs no further packet. An overdue phone gets one `Probe`, and `Disconnect` 5 s later: 27 s after its last message.
 
-That does not cover the fill, when all phones can run. A replica at its limit therefore displaces phones, and they return on demand or after 20 to 40 s.
+That does not cover the fill, when all phones can run. A replica at its limit therefore displaces phones, and they return on demand, or after 20 to 40 s in a live match.
 Overdue phones go first, then those for which it is only the standby. By silence alone, a running phone 15 s after its `Status` would equal a suspended one.
 
 A phone with an open request is never disconnected, because the planner releases the capacity of a requester that disconnects without notice.
@@ -29,5 +29,9 @@ None of the rejected ones was built.
 
 ## Costs
 
-A resumed app pays a handshake of three round trips before its first request. Displaced phones cost handshakes: by arithmetic, 700 a second on each replica while
-all 100,000 run. A phone that is displaced from its standby does not share after a takeover until it returns. The simulator does not model disconnections.
+A resumed app pays a handshake of three round trips before its first request. A phone that is displaced from its standby does not share after a takeover until it returns. The simulator does not model disconnections.
+
+## 100,000 real phones
+
+The first run had the delay of 20 to 40 s also in the placement phase. 99% of the phones were filled after 140 s, but the returning ones cost each replica a core,
+and 1 to 10 phones in 1,000 [never finished](bugs/displacement-starves-distant-phones.md). Outside a match the delay is now 60 to 120 s, which has not been run at that size.

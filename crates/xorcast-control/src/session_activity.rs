@@ -20,6 +20,8 @@ const MIN_SILENCE: Duration = DECISION_TIMEOUT;
 const SUSPENDED_RECONNECT_DELAY: Duration = Duration::from_secs(600);
 /// The same for a phone that has made room for another one.
 const DISPLACED_RECONNECT_DELAY: Duration = Duration::from_secs(30);
+/// Replaces it outside a live match, where no cell needs senders, and each return costs a handshake and another phone.
+const IDLE_RECONNECT_DELAY: Duration = Duration::from_secs(90);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SessionAction {
@@ -93,9 +95,9 @@ impl SessionLimits {
         sessions: &[ReviewedSession],
         has_open_request: impl Fn(usize) -> bool,
     ) -> Vec<(usize, SessionAction)> {
-        let max_silence = match self.is_match_live {
-            true => STATUS_INTERVAL * self.replicas_per_phone as u32 + STATUS_TOLERANCE,
-            false => MAX_IDLE_SILENCE,
+        let (max_silence, displaced_delay) = match self.is_match_live {
+            true => (STATUS_INTERVAL * self.replicas_per_phone as u32 + STATUS_TOLERANCE, DISPLACED_RECONNECT_DELAY),
+            false => (MAX_IDLE_SILENCE, IDLE_RECONNECT_DELAY),
         };
         let (mut actions, mut displaceable) = (Vec::new(), Vec::new());
         let disconnect = |index, reconnect_after| (index, SessionAction::Disconnect { reconnect_after });
@@ -118,7 +120,7 @@ impl SessionLimits {
         for (is_punctual, _, _, index) in displaceable {
             if excess_count > 0 && !has_open_request(index) {
                 excess_count -= 1;
-                actions.push(disconnect(index, DISPLACED_RECONNECT_DELAY));
+                actions.push(disconnect(index, displaced_delay));
             } else if !is_punctual && sessions[index].activity.probed_at.is_none() {
                 actions.push((index, SessionAction::Probe));
             }
