@@ -24,6 +24,7 @@ Connected phones are recorded again each day, so one that stays connected throug
 
 **The log is compacted daily.** Snapshots followed only the log's size, so an idle cluster would have kept an erased phone for months. Each day, a replica purges up to its previous snapshot and takes a new one, and the archives follow.
 That takes two days, and the manual says three for a restart in between.
+With real servers that were restarted with their clocks a day later each time, both archives had an erased ID 9 times on days 0 and 1, and not at all from day 2. No test in the repository covers that.
 
 **A wipe deletes known names.** An app may have passed a directory with its own files. The system test fails if the library leaves a file that the list lacks.
 
