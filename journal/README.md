@@ -7,6 +7,7 @@ The testers' scripts that these files mention are not in the repository.
 ## Open
 
 - [A replica at its file limit can starve distant phones](bugs/displacement-starves-distant-phones.md)
+- [A real cell with a feed gave half as many originals as the simulator](bugs/real-feed-refuses-originals.md)
 - [On a medium whose senders take turns, a crowd for one uncached clip is served less](bugs/planner-assumes-fifo-medium.md)
 - [The playlist of an MPEG-TS clip from an earlier release is partly an estimate during the download](bugs/earlier-transport-stream-estimate.md)
 - [Requests that are accepted during the fill in `placement` can be late](bugs/fills-delay-accepted-requests.md)
