@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use xorcast_proto::Manifest;
 
-use crate::Buffer;
+use crate::symbol_store::{Selection, SymbolLog};
+use crate::{Buffer, StoredCopy};
 
 #[derive(Debug)]
 pub(crate) struct Codeword {
@@ -38,6 +39,23 @@ impl Codeword {
     pub fn write_at(&self, offset: usize, bytes: &[u8]) -> io::Result<()> {
         let mut parts = self.locate_parts(offset, bytes.len());
         parts.try_for_each(|(file_offset, part)| self.clip.write_at(file_offset, &bytes[part]))
+    }
+
+    /// Writes the verified stripe at `offset` that `selection` has decoded to. Its source symbols can stay in `log`.
+    pub fn write_stripe(&self, offset: usize, bytes: &[u8], log: &SymbolLog, selection: &Selection) -> io::Result<()> {
+        if !log.buffer.occupies_storage() {
+            return self.write_at(offset, bytes);
+        }
+        let copies = log.list_source_copies(selection, bytes.len());
+        self.locate_parts(offset, bytes.len()).try_for_each(|(file_offset, part)| {
+            let clip_to_part = |StoredCopy { range, source_offset }: &StoredCopy| {
+                let (start, end) = (range.start.max(part.start), range.end.min(part.end));
+                let source_offset = source_offset + (start - range.start) as u64;
+                (start < end).then(|| StoredCopy { range: start - part.start..end - part.start, source_offset })
+            };
+            let part_copies = Vec::from_iter(copies.iter().filter_map(clip_to_part));
+            self.clip.write_with_copies(file_offset, &bytes[part], &log.buffer, &part_copies)
+        })
     }
 
     /// Divides the `byte_count` bytes from `offset` into parts that are consecutive in the file. Yields each part's

@@ -279,7 +279,7 @@ impl JobWorkspace {
                     damaged_positions,
                 });
             }
-            codeword.write_at(range.start, output)?;
+            codeword.write_stripe(range.start, output, log, &selection)?;
             stripes.push(selection.stripe);
             selection.entries.iter().for_each(|(_, entry)| add_symbol_bytes(&mut source_bytes, manifest, entry));
         }

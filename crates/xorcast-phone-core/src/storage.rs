@@ -3,6 +3,7 @@
 use std::any::Any;
 use std::fmt::Debug;
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, PoisonError, RwLock};
 
 use xorcast_proto::{ContentId, Hash, PieceIndex, Term};
@@ -71,6 +72,25 @@ pub trait Buffer: Any + Debug + Send + Sync {
 
     /// Writes all of `bytes`. `offset` can be beyond the end.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    /// Like [`Self::write_at`], but can block, and can refer to `source` for the ascending `copies` instead of writing
+    /// them. Neither those bytes of `source` nor the written ones may change afterwards.
+    fn write_with_copies(
+        &self,
+        offset: u64,
+        bytes: &[u8],
+        _source: &Arc<dyn Buffer>,
+        _copies: &[StoredCopy],
+    ) -> io::Result<()> {
+        self.write_at(offset, bytes)
+    }
+}
+
+/// A range of the bytes to write that another buffer already has.
+#[derive(Clone, Debug)]
+pub struct StoredCopy {
+    pub range: Range<usize>,
+    pub source_offset: u64,
 }
 
 impl dyn Buffer {

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use xorcast_proto::{Manifest, PhoneId, PieceIndex, StripeIndex};
 
-use crate::Buffer;
+use crate::{Buffer, StoredCopy};
 
 const MAX_BLOCK_BYTES: usize = 64 << 10;
 /// Limit on the last blocks of all stripes together.
@@ -79,7 +79,7 @@ pub(crate) struct LogReadError(pub io::Error);
 /// Maps log positions to the buffer.
 #[derive(Clone, Debug)]
 pub(crate) struct SymbolLog {
-    buffer: Arc<dyn Buffer>,
+    pub buffer: Arc<dyn Buffer>,
     symbol_bytes: usize,
     stripe_count: usize,
     cached_count: usize,
@@ -105,6 +105,19 @@ impl SymbolLog {
     /// Writes symbols that do not cross the end of a block or of the cached positions.
     pub fn write_symbols(&self, stripe: StripeIndex, position: usize, symbols: &[u8]) -> io::Result<()> {
         self.buffer.write_at(self.locate_symbol(stripe, position).0, symbols)
+    }
+
+    /// Locates the selected source symbols of a stripe that has `stripe_bytes`, in ascending order.
+    pub fn list_source_copies(&self, selection: &Selection, stripe_bytes: usize) -> Vec<StoredCopy> {
+        let locate_copy = |&(position, entry): &(u32, Entry)| {
+            let start = usize::from(entry.piece) * self.symbol_bytes;
+            let (source_offset, _) = self.locate_symbol(selection.stripe, position as usize);
+            (start < stripe_bytes)
+                .then(|| StoredCopy { range: start..stripe_bytes.min(start + self.symbol_bytes), source_offset })
+        };
+        let mut copies = Vec::from_iter(selection.entries.iter().filter_map(locate_copy));
+        copies.sort_unstable_by_key(|copy| copy.range.start);
+        copies
     }
 
     /// Returns the positions of the selected symbols that the buffer reports as damaged.

@@ -7,6 +7,10 @@
 //! A state machine's writes wait on the heap for another thread, so stalled storage neither blocks nor loses them.
 //!
 //! A read checks the checksums of the written bytes, so damage in the file is an error.
+//!
+//! A clip refers to its symbol logs for the bytes that they have, and so keeps them. Its other bytes follow its end.
+
+mod extent_map;
 
 use std::any::Any;
 use std::collections::{BTreeMap, VecDeque};
@@ -15,13 +19,15 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::{Condvar, Mutex, RwLock};
 use tokio::runtime::Handle;
-use xorcast_phone_core::{Buffer, MemoryBuffer};
+use xorcast_phone_core::{Buffer, MemoryBuffer, StoredCopy};
 use xorcast_proto::MAX_SEGMENTS;
 
+use self::extent_map::{ExtentMap, MappedRange};
 use crate::data_file::DataFile;
 use crate::files::{clone_error, require_free_space, run_blocking};
 use crate::page_checksums::{PageChecksums, split_access};
@@ -46,6 +52,13 @@ pub fn create_buffer(directory: &Path, expected_bytes: u64) -> io::Result<Arc<dy
 /// Returns an empty temporary buffer that needs no free space. Only the blocks that `directory` refuses use the heap.
 pub(crate) fn create_unreserved_buffer(directory: &Path) -> Arc<dyn Buffer> {
     FileBuffer::new(directory, 0)
+}
+
+/// Makes `buffer` write all bytes, also those that another buffer has.
+pub(crate) fn forbid_references(buffer: &dyn Buffer) {
+    (buffer as &dyn Any)
+        .downcast_ref::<FileBuffer>()
+        .inspect(|buffer| buffer.can_refer.store(false, Ordering::Relaxed));
 }
 
 /// Fails if a buffer of `expected_bytes` and its copy in the cache would leave less than `min_free_bytes` in `directory`.
@@ -153,6 +166,17 @@ fn reserve_space(buffer: &FileBuffer) {
     });
 }
 
+/// Frees the reserved blocks within `range`, which has never been written.
+#[cfg(any(target_os = "android", target_os = "linux"))]
+fn release_space(file: &File, range: Range<u64>) {
+    use rustix::fs::{FallocateFlags, fallocate};
+    const ALIGNMENT: u64 = 4096;
+    let (start, end) = (range.start.next_multiple_of(ALIGNMENT), range.end - range.end % ALIGNMENT);
+    if start < end {
+        _ = fallocate(file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, start, end - start);
+    }
+}
+
 struct FileBuffer {
     this: Weak<Self>,
     /// A thread of the app can drop the buffer while it holds a state machine's lock.
@@ -163,6 +187,10 @@ struct FileBuffer {
     /// The blocks that the file could not take, by their offsets. It is locked during file accesses.
     heap_blocks: RwLock<BTreeMap<u64, Vec<u8>>>,
     checksums: PageChecksums,
+    extents: ExtentMap<Self>,
+    can_refer: AtomicBool,
+    /// Where the next bytes of a mapped range go that its log lacks.
+    remainder_offset: AtomicU64,
     queue: Mutex<WriteQueue>,
     /// Orders the queued writes.
     flush_lock: Mutex<()>,
@@ -189,6 +217,9 @@ impl FileBuffer {
             file,
             heap_blocks,
             checksums: PageChecksums::default(),
+            extents: ExtentMap::default(),
+            can_refer: (expected_bytes > 0).into(),
+            remainder_offset: expected_bytes.next_multiple_of(BLOCK_BYTES as u64).into(),
             queue,
             flush_lock,
             reader_lock,
@@ -222,6 +253,14 @@ impl FileBuffer {
 
     /// Returns whether it has filled `output` from a queued write or the page cache. It never waits for a device.
     fn read_cached_bytes(&self, offset: u64, output: &mut [u8]) -> bool {
+        let read = |source: Option<&Self>, offset, output: &mut [u8]| {
+            let is_read = source.unwrap_or(self).read_own_cached_bytes(offset, output);
+            if is_read { Ok(()) } else { Err(io::ErrorKind::WouldBlock.into()) }
+        };
+        self.extents.read_bytes(offset, output, read).is_ok()
+    }
+
+    fn read_own_cached_bytes(&self, offset: u64, output: &mut [u8]) -> bool {
         let end = offset + output.len() as u64;
         let overlaps = |(start, bytes): &&(u64, Arc<[u8]>)| *start < end && offset < start + bytes.len() as u64;
         if let Some((start, bytes)) = self.queue.lock().writes.iter().rfind(overlaps) {
@@ -263,8 +302,11 @@ impl FileBuffer {
     }
 
     fn read_checked(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
-        self.flush_writes()?;
-        self.checksums.read_checked(offset, output, |offset, pages| self.read_blocks(offset, pages))
+        self.extents.read_bytes(offset, output, |source: Option<&Self>, offset, output: &mut [u8]| {
+            let buffer = source.unwrap_or(self);
+            buffer.flush_writes()?;
+            buffer.checksums.read_checked(offset, output, |offset, pages| buffer.read_blocks(offset, pages))
+        })
     }
 
     fn write_with_checksums(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -318,7 +360,40 @@ impl Buffer for FileBuffer {
     }
 
     fn read_unchecked_at(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
-        self.flush_writes().and_then(|()| self.read_blocks(offset, output))
+        self.extents.read_bytes(offset, output, |source: Option<&Self>, offset, output: &mut [u8]| {
+            let buffer = source.unwrap_or(self);
+            buffer.flush_writes().and_then(|()| buffer.read_blocks(offset, output))
+        })
+    }
+
+    /// It refers to `source` only for at least half of the bytes, because it then keeps all of that file.
+    fn write_with_copies(
+        &self,
+        offset: u64,
+        bytes: &[u8],
+        source: &Arc<dyn Buffer>,
+        copies: &[StoredCopy],
+    ) -> io::Result<()> {
+        let (range, copied_bytes) =
+            (offset..offset + bytes.len() as u64, copies.iter().map(|copy| copy.range.len()).sum::<usize>());
+        let source = (source.clone() as Arc<dyn Any + Send + Sync>).downcast::<Self>().ok();
+        let is_worth_mapping = self.can_refer.load(Ordering::Relaxed) && 2 * copied_bytes > bytes.len();
+        let source = source.filter(|_| is_worth_mapping && !self.extents.has_overlap(range.clone()));
+        let Some((mut mapped, remainder)) = source.and_then(|source| MappedRange::new(source, bytes, copies)) else {
+            return self.write_at(offset, bytes);
+        };
+        mapped.remainder_offset = self.remainder_offset.fetch_add(remainder.len() as u64, Ordering::Relaxed);
+        // A player can be reading the bytes of a seek.
+        #[cfg(any(target_os = "android", target_os = "linux"))]
+        if let Ok(file) = self.get_file()
+            && self.flush_writes().is_ok()
+            && !self.checksums.has_written_page(range.clone())
+        {
+            release_space(file, range);
+        }
+        self.write_at(mapped.remainder_offset, &remainder)?;
+        self.extents.insert_range(offset, mapped);
+        Ok(())
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -425,6 +500,43 @@ mod tests {
                 }
             });
         }
+    }
+
+    #[tokio::test]
+    async fn clip_writes_only_the_bytes_that_its_log_lacks_and_reads_like_a_copy() {
+        const SYMBOL_BYTES: usize = 1000;
+        const STRIPE_BYTES: usize = 300 * SYMBOL_BYTES;
+        let (directory, mut random) = (tempfile::tempdir().unwrap(), fastrand::Rng::with_seed(1));
+        let mut expected = vec![0; 5 * STRIPE_BYTES];
+        random.fill(&mut expected);
+        let [clip, log] = [(); 2].map(|()| FileBuffer::new(directory.path(), expected.len() as u64));
+        let (source, mut log_bytes) = (log.clone() as Arc<dyn Buffer>, 0);
+        clip.write_at(7000, &expected[7000..9000]).unwrap();
+        for (stripe, symbol_count) in [(4, 300), (0, 240), (2, 100), (1, 299), (3, 200)] {
+            let (bytes, mut symbols) = (&expected[stripe * STRIPE_BYTES..][..STRIPE_BYTES], Vec::from_iter(0..300));
+            random.shuffle(&mut symbols[if stripe == 4 { 200 } else { 0 }..]);
+            let append_symbol = |&symbol: &usize| {
+                let range = symbol * SYMBOL_BYTES..(symbol + 1) * SYMBOL_BYTES;
+                log.write_at(log_bytes, &bytes[range.clone()]).unwrap();
+                log_bytes += SYMBOL_BYTES as u64;
+                StoredCopy { range, source_offset: log_bytes - SYMBOL_BYTES as u64 }
+            };
+            let mut copies = Vec::from_iter(symbols[..symbol_count].iter().map(append_symbol));
+            copies.sort_by_key(|copy| copy.range.start);
+            clip.write_with_copies((stripe * STRIPE_BYTES) as u64, bytes, &source, &copies).unwrap();
+        }
+        let remainder_bytes = clip.get_file().unwrap().metadata().unwrap().len() - 2 * BLOCK_BYTES as u64;
+        assert_eq!(remainder_bytes, (60 + 1 + 100) * SYMBOL_BYTES as u64);
+        for max_bytes in [10, 3000, expected.len()].repeat(100) {
+            let start = random.usize(..expected.len());
+            let end = expected.len().min(start + random.usize(..=max_bytes));
+            let mut actual = vec![0; end - start];
+            clip.read_at(start as u64, &mut actual).unwrap();
+            assert!(actual == expected[start..end], "{start}..{end}");
+            assert!(read_buffer(clip.clone(), start as u64..end as u64, usize::MAX).await.unwrap() == actual);
+        }
+        log.get_file().unwrap().write_all_at(b"damage", 0).unwrap();
+        assert_eq!(clip.read_at(4 * STRIPE_BYTES as u64, &mut [0]).unwrap_err().kind(), io::ErrorKind::InvalidData);
     }
 
     /// journal/bugs/replay-serves-damaged-clip.md

@@ -1,11 +1,19 @@
 //! Checksums, on the heap, of the bytes that have been written to a temporary file.
 
+use std::cell::Cell;
 use std::io;
 use std::ops::Range;
 
 use parking_lot::Mutex;
 
 const PAGE_BYTES: usize = 4096;
+
+/// A thread keeps a buffer of up to this size for its next read.
+const MAX_RETAINED_BYTES: usize = 256 << 10;
+
+thread_local! {
+    static READ_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 /// Covers a page up to its last written byte.
 #[derive(Clone, Copy, Default)]
@@ -101,14 +109,26 @@ impl PageChecksums {
         let Some((last, others)) = checksums.split_last() else { return Ok(()) };
         let skipped_bytes = (offset % PAGE_BYTES as u64) as usize;
         let covered_bytes = others.len() * PAGE_BYTES + usize::from(last.byte_count);
-        let mut bytes = vec![0; covered_bytes.max(skipped_bytes + output.len())];
-        read(offset - skipped_bytes as u64, &mut bytes)?;
+        let (mut buffer, byte_count) = (READ_BUFFER.take(), covered_bytes.max(skipped_bytes + output.len()));
+        buffer.resize(buffer.len().max(byte_count), 0);
+        let bytes = &mut buffer[..byte_count];
+        read(offset - skipped_bytes as u64, bytes)?;
         if !checksums.iter().zip(bytes.chunks(PAGE_BYTES)).all(|(checksum, page)| checksum.matches_page(page)) {
             let message = format!("checksum mismatch in {} bytes at offset {offset} of a temporary file", output.len());
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
         output.copy_from_slice(&bytes[skipped_bytes..][..output.len()]);
+        if buffer.len() <= MAX_RETAINED_BYTES {
+            READ_BUFFER.set(buffer);
+        }
         Ok(())
+    }
+
+    /// Considers only the pages that lie wholly within `range`.
+    #[cfg(any(target_os = "android", target_os = "linux"))]
+    pub fn has_written_page(&self, range: Range<u64>) -> bool {
+        let indexes = range.start.div_ceil(PAGE_BYTES as u64) as usize..(range.end / PAGE_BYTES as u64) as usize;
+        self.list_checksums(indexes).iter().any(|checksum| checksum.byte_count > 0)
     }
 
     fn list_checksums(&self, indexes: Range<usize>) -> Vec<PageChecksum> {

@@ -9,7 +9,7 @@ use tokio::sync::{Notify, watch};
 use xorcast_phone_core::{Buffer, PieceRead, Storage};
 use xorcast_proto::{ContentId, Hash, PieceIndex, Term};
 
-use crate::buffer::{create_unreserved_buffer, lacks_buffer_space};
+use crate::buffer::{create_unreserved_buffer, forbid_references, lacks_buffer_space};
 use crate::cache::{PieceCache, clear_index};
 use crate::create_buffer;
 use crate::files::{RecordFormat, open_data_file};
@@ -106,7 +106,10 @@ impl Storage for DiskStorage {
     }
 
     fn create_replacement_buffer(&self, expected_bytes: u64) -> Arc<dyn Buffer> {
-        self.create_buffer(expected_bytes).unwrap_or_else(|_| create_unreserved_buffer(&self.directory))
+        let buffer = self.create_buffer(expected_bytes).unwrap_or_else(|_| create_unreserved_buffer(&self.directory));
+        // The damage can be in a page of the log that also has intact symbols.
+        forbid_references(&*buffer);
+        buffer
     }
 
     fn lacks_space(&self, buffer_count: u64, expected_bytes: u64) -> bool {
