@@ -23,6 +23,7 @@ The rate is that between 5% and 95% of the bytes. Only 0.4.0 is a release build.
 | Reading ahead | 6.8 to 7.0 | 1.83 to 1.85 | 6.0 to 6.3 |
 
 The latency no longer limits the rate; the CPU does. Reading ahead costs a warm origin about a quarter more of it: a chunk changes threads, and leaves the processor's cache while it waits.
+The target of 10 Gbit/s is missed on these 2 cores. Copies are 24% of the profile; a connection's write buffer, which grows to 1 MiB for each write, is the next suspect.
 
 ## Recovery pieces
 
