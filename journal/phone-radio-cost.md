@@ -20,6 +20,8 @@ At 1,600 Mbit/s a frame lasts 6.8 µs, and a send with its poll took 8. `sendmms
 A fixed batch of 25 would stay in the kernel for 5 s at a share of 50 kbit/s. A batch therefore starts at one datagram, grows by one for each 16 that drain in time, and returns to one after a drain of over 2 ms or an idle half second.
 If a fast link collapses, one batch can remain. The opt-out completes only when it has left, as it did for one datagram, but still after at most 5 s.
 
+**Wrong guess.** A writable socket was taken for an empty one, as with single datagrams. Under load, the test found the last frame of a batch still queued after the opt-out. The sender now asks for the queue's length (`SIOCOUTQ`).
+
 Receive offload joins one sender's datagrams before the socket filter runs, which sees only the first. So the filter passes joined ones. It compares two bytes of each content ID, which is exact below 16,384.
 
 ## Interleaved senders

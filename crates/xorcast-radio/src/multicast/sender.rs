@@ -8,7 +8,6 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
 use quinn_udp::{Transmit, UdpSocketState};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::io::Interest;
@@ -16,9 +15,11 @@ use tokio::net::UdpSocket;
 use xorcast_proto::Timestamp;
 use xorcast_proto::timing::FRAME_LIFETIME;
 
-/// With this size, Linux reports a socket as writable only while it holds no full datagram. Each datagram that it holds
-/// can wait for one of every other sender on the medium.
+/// With this size, a socket is writable only while it holds no full datagram, or the last one of a batch. Each datagram
+/// that it holds can wait for one of every other sender on the medium.
 const SEND_BUFFER_BYTES: usize = 2 << 10;
+/// No system promises a wakeup when a writable socket becomes empty.
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_BATCH_DATAGRAMS: usize = 25;
 /// A socket that takes longer to drain sends single datagrams again.
 const MAX_DRAIN_TIME: Duration = Duration::from_millis(2);
@@ -52,6 +53,23 @@ fn enable_offload(socket: &Socket) -> Option<UdpSocketState> {
 #[cfg(not(any(target_os = "linux", target_os = "android")))]
 fn enable_offload(_socket: &Socket) -> Option<UdpSocketState> {
     None
+}
+
+/// Linux charges the segments of a batch less than single datagrams, so a writable socket can still hold one.
+#[cfg(any(target_os = "linux", target_os = "android"))]
+#[allow(unsafe_code, reason = "no library has a safe call for SIOCOUTQ")]
+fn is_queue_empty(socket: &UdpSocket) -> bool {
+    use rustix::ioctl::{Getter, Opcode, ioctl};
+    const SIOCOUTQ: Opcode = 0x5411;
+    // SAFETY: on a socket, this request only writes one `int`.
+    let queued_bytes = unsafe { ioctl(socket, Getter::<SIOCOUTQ, std::ffi::c_int>::new()) };
+    queued_bytes.unwrap_or(0) == 0
+}
+
+#[cfg(not(any(target_os = "linux", target_os = "android")))]
+fn is_queue_empty(socket: &UdpSocket) -> bool {
+    use rustix::event::{PollFd, PollFlags, Timespec, poll};
+    poll(&mut [PollFd::new(socket, PollFlags::OUT)], Some(&Timespec::default())) != Ok(0)
 }
 
 impl Sender {
@@ -98,16 +116,16 @@ impl Sender {
         datagrams.chunks(datagram_bytes).try_for_each(|datagram| socket.send_to(datagram, &group).map(drop))
     }
 
-    /// After `false`, [`Self::wait_until_drained`] waits until the kernel's queue has drained.
+    /// After `false`, the socket does not count as writable until the kernel has sent another datagram.
     pub fn is_drained(&self) -> bool {
-        let poll_socket =
-            || poll(&mut [PollFd::new(&self.socket, PollFlags::OUT)], Some(&Timespec::default())) != Ok(0);
-        let check_again = || if poll_socket() { Ok(()) } else { Err(io::ErrorKind::WouldBlock.into()) };
-        poll_socket() || self.socket.try_io(Interest::WRITABLE, check_again).is_ok()
+        let check_again = || if is_queue_empty(&self.socket) { Ok(()) } else { Err(io::ErrorKind::WouldBlock.into()) };
+        is_queue_empty(&self.socket) || self.socket.try_io(Interest::WRITABLE, check_again).is_ok()
     }
 
     pub async fn wait_until_drained(&self) {
-        _ = self.socket.writable().await;
+        while !self.is_drained() {
+            _ = tokio::time::timeout(DRAIN_POLL_INTERVAL, self.socket.writable()).await;
+        }
     }
 
     /// Follows [`Self::wait_until_drained`].
