@@ -8,6 +8,7 @@
 //! 4. [`Envelope::check_feasibility`] tests a load against the origin's cap, and returns the [`Booking`] to commit.
 //!
 //! Among the feasible requests, [`compute_price`] selects those worth their airtime, from the [`ArrivalHistory`].
+//! In a cell that mostly has plays, [`compute_playback_price`] does.
 
 mod arrivals;
 mod demand;
@@ -16,6 +17,7 @@ mod feasibility;
 mod forecast;
 mod ledger;
 mod load;
+mod playback_price;
 mod price;
 mod rate_meter;
 mod reservation;
@@ -23,6 +25,7 @@ mod schedule;
 mod supply;
 mod takeover;
 pub mod time_budget;
+mod watch_times;
 
 pub use arrivals::{ArrivalCounts, ArrivalHistory, ArrivalReport, get_second};
 pub use demand::{Demand, group_by_request};
@@ -31,9 +34,11 @@ pub use feasibility::Limits;
 pub use forecast::{ArrivalForecast, PRICE_MEMORY_S};
 pub use ledger::{Booking, CellLoad, OriginLedger, ScenarioLoad};
 pub use load::{Assessment, CellState};
+pub use playback_price::{DueWork, PlaybackLoad, compute_playback_price};
 pub use price::{Capacity, compute_price};
 pub use rate_meter::RateMeter;
 pub use reservation::{Reservation, ReservationState, SilentWork};
-pub use schedule::{Conditions, FlowMaxima, Work, compute_schedule};
+pub use schedule::{Conditions, FlowMaxima, Work, compute_schedule, list_transmission_counts};
 pub use supply::{CacheDispersion, HolderHistogram, compute_piece_yield, estimate_surviving_share};
 pub use takeover::InheritedLoad;
+pub use watch_times::WatchTimes;

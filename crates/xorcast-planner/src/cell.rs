@@ -12,6 +12,7 @@ use xorcast_proto::{RequestId, SEGMENT_END_TIMES, Scheme, Timestamp, VenueParame
 use crate::clip::{Clip, ClipSlot};
 use crate::pairing::find_paired_shares;
 use crate::phones::{PhoneSlot, PhoneTable};
+use crate::plays::PlayMeter;
 use crate::relays::iterate_relays;
 use crate::request::{ReceptionSamples, Request, RequestSlot};
 use crate::segments::Part;
@@ -35,6 +36,7 @@ pub struct Cell {
     pub reserve_short_until: Timestamp,
     pub envelope: Envelope,
     pub phones: PhoneTable,
+    pub plays: PlayMeter,
     pub clips: Slab<Clip>,
     pub requests: Slab<Request>,
     /// All requests, in order of delivery deadline.
@@ -60,6 +62,7 @@ impl Cell {
             reserve_short_until: Timestamp::default(),
             envelope: Envelope::new(parameters, has_bus),
             phones: PhoneTable::default(),
+            plays: PlayMeter::default(),
             clips: Slab::new(),
             requests: Slab::new(),
             queue: Vec::new(),
@@ -263,6 +266,9 @@ impl Cell {
     /// Removes a request, and its clip if it was the last requester. Returns the removed clip's slot.
     pub fn remove_request(&mut self, slot: RequestSlot) -> Option<ClipSlot> {
         let request = self.requests.remove(slot);
+        if request.is_active() && request.sum_remaining() > 0.0 {
+            self.plays.discard_backlog();
+        }
         self.queue.retain(|&other| other != slot);
         let clip = &mut self.clips[request.clip];
         clip.requesters.retain(|&other| other != slot);
@@ -343,6 +349,9 @@ impl Cell {
         for (_, request) in &mut self.requests {
             request.delivery_ratio = request.samples.estimate_ratio(self.delivery_ratio);
             request.delay_playback(now);
+            if request.is_play {
+                self.plays.record_watching(now, request, elapsed.as_secs_f64().min(1.0));
+            }
         }
         if now - self.paired_at >= PAIRING_INTERVAL && self.is_coding() && self.tuning.counts_found_xors {
             self.paired_at = now;

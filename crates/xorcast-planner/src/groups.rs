@@ -123,9 +123,12 @@ impl Group {
     /// Like [`Self::sum_weights`], for two values at once.
     #[inline]
     pub fn sum_pairs(&self, member_values: &[[f32; 2]]) -> [f32; 2] {
-        let values = self.0.iter().map(|member| member.0.map(|index| member_values[usize::from(index)]));
-        values
-            .fold([0.0; 2], |sum, [first, last]| [0, 1].map(|lane| sum[lane] + select_higher(first[lane], last[lane])))
+        let mut sums = [0.0; 2];
+        for &Member([first, last]) in &self.0 {
+            let (first, last) = (member_values[usize::from(first)], member_values[usize::from(last)]);
+            sums = [sums[0] + select_higher(first[0], last[0]), sums[1] + select_higher(first[1], last[1])];
+        }
+        sums
     }
 
     /// Keeps only `segments` for the members that request `clip`.

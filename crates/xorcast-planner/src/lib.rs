@@ -21,6 +21,7 @@ mod open_grants;
 mod pairing;
 mod phones;
 mod planner;
+mod plays;
 mod pricing;
 mod prober;
 mod relays;

@@ -43,10 +43,15 @@ pub fn find_bus_obligation(envelope: &Envelope, conditions: Conditions, demands:
     let is_servable = |demand: &Demand| demand.bus_piece_count > 0.0 && !demand.is_deferred;
     let is_tight = |&position: &usize| is_servable(&demands[position]) && schedule[position].bus_slack < 0.0;
     let (first, last) = ((0..demands.len()).find(is_tight)?, (0..demands.len()).rfind(is_tight)?);
+    // The two highest counts of each flow. One of them is the highest among the other demands.
+    let mut top_counts = vec![[0.0_f64; 2]; demands.iter().map(|demand| demand.flow + 1).max()?];
+    for demand in &demands[..=last] {
+        let ([highest, second], count) = (top_counts[demand.flow], demand.count_transmissions());
+        top_counts[demand.flow] = [highest.max(count), second.max(highest.min(count))];
+    }
     let build_target = |(position, demand): (usize, &Demand)| {
-        let has_same_flow = |(index, other): &(usize, &Demand)| *index != position && other.flow == demand.flow;
-        let others = demands[..=last].iter().enumerate().filter(has_same_flow);
-        let common_count = others.map(|(_, other)| other.count_transmissions()).fold(0.0, f64::max);
+        let [highest, second] = top_counts[demand.flow];
+        let common_count = if position <= last && demand.count_transmissions() == highest { second } else { highest };
         (*demand, (demand.count_transmissions() - common_count).ceil() as usize)
     };
     // The other segments of the request have the same deadline.

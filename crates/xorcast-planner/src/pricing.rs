@@ -1,8 +1,10 @@
 //! Estimates what a request costs, and compares that with the price of airtime.
 
+use std::ops::Range;
+
 use xorcast_admission::{
-    ArrivalCounts, ArrivalForecast, ArrivalHistory, ArrivalReport, Capacity, PRICE_MEMORY_S, RateMeter, compute_price,
-    get_second,
+    ArrivalCounts, ArrivalForecast, ArrivalHistory, ArrivalReport, Capacity, DueWork, PRICE_MEMORY_S, PlaybackLoad,
+    RateMeter, compute_playback_price, compute_price, get_second,
 };
 use xorcast_proto::{CellId, Timestamp};
 
@@ -13,6 +15,10 @@ use crate::weights::estimate_price;
 
 /// The power of a segment's weight that is its airtime. Weights exaggerate what XORs save, to serve others first.
 const AIRTIME_EXPONENT: f64 = 0.6;
+/// The bus has time for a play's segments that are due long after the last arrival. Their cost falls to 0 over this range.
+const DRAINING_TIMES_S: Range<f64> = 10.0..50.0;
+/// The typical work of an arrival is the mean of about this many.
+const ARRIVAL_SAMPLE_COUNT: f64 = 50.0;
 
 /// In transmissions; see [`ArrivalCounts`].
 #[derive(Clone, Copy, Debug)]
@@ -21,6 +27,7 @@ pub struct Estimate {
     work: f64,
     /// The work of the low rendition that the phone takes otherwise.
     low_work: f64,
+    due_work: DueWork,
 }
 
 impl Estimate {
@@ -30,15 +37,24 @@ impl Estimate {
         // At the start of a burst, the partners are still to come.
         let partner_count = forecast.count_requests(window_s / 2.0).max(cell.requests.len() as f64);
         let airtime = estimate_price(cell, clip, partner_count).powf(AIRTIME_EXPONENT);
-        let (mut cost, mut work) = (0.0, 0.0);
+        let (mut cost, mut work, mut due_work, mut priced_count) = (0.0, 0.0, DueWork::default(), 0.0);
         for (segment, state) in request.segments.iter().enumerate() {
             // Only the requests that arrive before a segment is due can share it.
             let time_share = state.start_time.map_or(1.0, |time| (time.as_secs_f64() / window_s).min(1.0));
-            let segment_work = cell.count_exclusive_pieces(Part { request: slot, segment }) * airtime;
+            let time_left_s = (request.delivery_deadline + state.delay).seconds_since(cell.refreshed_at);
+            let due_in_s = state.start_time.map_or(time_left_s, |time| time.as_secs_f64().min(time_left_s));
+            let watched_share = cell.estimate_watched_share(request, due_in_s);
+            let piece_count = cell.count_exclusive_pieces(Part { request: slot, segment }) * watched_share;
+            due_work.add_work(due_in_s, piece_count / request.delivery_ratio);
+            let Range { start, end } = DRAINING_TIMES_S;
+            let busy_share = ((forecast.duration_s + end - state.delay.as_secs_f64()) / (end - start)).clamp(0.0, 1.0);
+            priced_count += f64::from(state.source_piece_count) * watched_share * busy_share;
+            let segment_work = piece_count * airtime * busy_share;
             work += segment_work;
             cost += segment_work / (1.0 + clip.expected_overlap * time_share);
         }
-        Self { cost, work, low_work: (f64::from(low_piece_count) / (1.0 + clip.expected_overlap)).min(work) }
+        let low_count = f64::from(low_piece_count) * (priced_count / f64::from(clip.source_piece_count));
+        Self { cost, work, due_work, low_work: (low_count / (1.0 + clip.expected_overlap)).min(work) }
     }
 }
 
@@ -59,6 +75,9 @@ pub struct Pricing {
     /// The seconds of airtime by which the backlog has fallen, and the seconds that this took.
     drained_time: RateMeter,
     busy_time: RateMeter,
+    /// The mean of the last `sample_count` arrivals.
+    arrival_work: DueWork,
+    sample_count: f64,
 }
 
 impl Pricing {
@@ -74,17 +93,19 @@ impl Pricing {
             last_backlog: None,
             drained_time: meter,
             busy_time: meter,
+            arrival_work: DueWork::default(),
+            sample_count: 0.0,
         }
     }
 
     /// Counts a request for an original, unless it `is_retry`. If it is worth its airtime, returns the share of the
-    /// venue's recent requests that were cheaper. `capacity` is `None` without a bus.
+    /// venue's recent requests that were cheaper. `bus` has a [`PlaybackLoad`] while playback times limit the cell.
     pub fn check_price(
         &mut self,
         now: Timestamp,
         (history, forecast): (&ArrivalHistory, &ArrivalForecast),
-        capacity: Option<Capacity>,
-        Estimate { cost, work, low_work }: Estimate,
+        bus: Option<(Capacity, Option<PlaybackLoad>)>,
+        Estimate { cost, work, low_work, due_work }: Estimate,
         is_retry: bool,
     ) -> Option<f64> {
         let cost = (cost - low_work).max(0.0);
@@ -94,18 +115,23 @@ impl Pricing {
                 work - low_work,
                 low_work,
             );
+            self.sample_count = (self.sample_count + 1.0).min(ARRIVAL_SAMPLE_COUNT);
+            self.arrival_work.blend_with(&due_work, self.sample_count.recip());
             self.unreported_second.get_or_insert(get_second(now));
         }
-        let price = capacity.map_or(f64::INFINITY, |capacity| {
+        let price = bus.map_or(f64::INFINITY, |(capacity, playback_load)| {
             let efficiency = self.measure_efficiency(now, capacity);
-            compute_price(history.get_recent(), forecast, capacity, efficiency)
+            match playback_load {
+                Some(load) => compute_playback_price(history.get_recent(), forecast, load, &self.arrival_work),
+                None => compute_price(history.get_recent(), forecast, capacity, efficiency),
+            }
         });
         self.request_count.add_amount(now, 1.0);
         if price.is_finite() {
             self.refused_count.add_amount(now, 1.0 - history.get_recent().get_cost_quantile(price));
         }
         let quantile = history.get_recent().get_cost_quantile(cost);
-        let has_room = !is_retry || capacity.is_none_or(Capacity::has_room_for_retry);
+        let has_room = !is_retry || bus.is_none_or(|(capacity, _)| capacity.has_room_for_retry());
         (has_room && cost <= price && quantile <= 1.0 - self.shed_share).then_some(quantile)
     }
 

@@ -52,6 +52,8 @@ const ROUNDING_ERROR: f64 = 1e-6;
 const STARTUP_SEGMENT_COUNT: usize = 2;
 /// Work is bound by its link from this share of what the link carries in time.
 const LINK_BOUND_SHARE: f64 = 0.95;
+/// A segment that is due sooner than this cannot count on XOR partners.
+const PARTNER_TIME_S: f64 = 3.0;
 /// A round serves at least this many transmissions of a tight playback time, because each obligation costs a ranking.
 const MIN_PLAYBACK_COUNT: usize = 16;
 
@@ -157,13 +159,13 @@ impl CellSchedule {
             demands.iter().zip(overflow_counts.clone()).map(add_unconfirmed_pieces).unzip();
         let mut origin_work = list_origin_work(conditions, Class::Deadline, &origin_demands, origin_counts.into_iter());
         extend_link_bound_work(cell, &mut origin_work);
-        let mut by_deadline = demands.clone();
+        let (mut by_deadline, gain) = (demands.clone(), cell.get_playback_gain());
         for (demand, overflow_count) in by_deadline.iter_mut().zip(overflow_counts) {
             if demand.time_left_s > OUTCOME_TIME_S {
                 demand.bus_piece_count = (demand.bus_piece_count - overflow_count).max(0.0);
             }
         }
-        origin_work.extend(list_early_work(&envelope, clock, &sort_by_due_time(&by_deadline)));
+        origin_work.extend(list_early_work(&envelope, clock, &sort_by_due_time(&by_deadline, gain)));
         if envelope.origin_share_rate > 0.0 {
             origin_work.extend(list_probes(&demands, backlog_share > PACING_BACKLOG_SHARE));
             origin_work.sort_by_key(|work| work.class);
@@ -173,7 +175,7 @@ impl CellSchedule {
             find_pace_step(demand, peak_count, cell.parameters.deadline_s)
         });
         let (overdue_steps, steps): (Vec<_>, Vec<_>) = steps.partition(|step| step.is_paced && step.due_in_s == 0.0);
-        let by_due_time = sort_by_due_time(&[by_deadline.as_slice(), &steps].concat());
+        let by_due_time = sort_by_due_time(&[by_deadline.as_slice(), &steps].concat(), gain);
         if backlog_share > PACING_BACKLOG_SHARE && cell.tuning.uses_spare_origin {
             origin_work.extend(list_costly_work(cell, &demands));
         }
@@ -215,7 +217,7 @@ impl CellSchedule {
             });
         };
         let targets: Vec<_> = obligation.targets.iter().map(|&(target, _)| target).collect();
-        Some(obligation.restrict_targets(find(Class::Playback, &sort_by_due_time(&targets))))
+        Some(obligation.restrict_targets(find(Class::Playback, &sort_by_due_time(&targets, 1.0))))
     }
 
     /// Leaves the targets of `obligation`, which no sharer can serve, to the origin.
@@ -226,10 +228,13 @@ impl CellSchedule {
     }
 }
 
-/// Returns `demands` with their due times as their deadlines.
-pub fn sort_by_due_time(demands: &[Demand]) -> Vec<Demand> {
-    let mut demands: Vec<_> =
-        demands.iter().map(|demand| Demand { time_left_s: demand.due_in_s, is_paced: false, ..*demand }).collect();
+/// Returns `demands` with their due times as their deadlines. The time after [`PARTNER_TIME_S`] counts `gain` times.
+pub fn sort_by_due_time(demands: &[Demand], gain: f64) -> Vec<Demand> {
+    let scale_time = |time_s: f64| time_s + (gain - 1.0) * (time_s - PARTNER_TIME_S).max(0.0);
+    let mut demands: Vec<_> = demands
+        .iter()
+        .map(|demand| Demand { time_left_s: scale_time(demand.due_in_s), is_paced: false, ..*demand })
+        .collect();
     demands.sort_by(|left, right| left.time_left_s.total_cmp(&right.time_left_s));
     demands
 }

@@ -16,6 +16,8 @@ const PLAYBACK_DELAY_SHARE: f64 = 0.35;
 /// A full and slow bus tolerates no delay once this share of its requests has lost its playback times. It then gives up all,
 /// so that it serves as many requests as whole-clip delivery does.
 const MAX_UNTIMED_SHARE: f64 = 0.125;
+/// A play that starts this much later than the schedule aims at still starts within a second.
+const START_TOLERANCE_S: f64 = 0.6;
 /// A bus is slow if a first segment takes this long, so that it carries only about seven streams.
 const SLOW_FIRST_SEGMENT_S: f64 = 0.15;
 
@@ -39,8 +41,11 @@ pub fn can_stream(cell: &Cell, clock: &BusClock, demands: &[Demand], slot: Reque
     };
     let tolerance_s =
         delay_share * (1.0 + last_start_time.min(SEGMENT_END_TIMES[SEGMENT_END_TIMES.len() - 1]).as_secs_f64());
-    let mut demands = sort_by_due_time(demands);
+    let mut demands = sort_by_due_time(demands, cell.get_playback_gain());
     demands.retain(|demand| cell.requests[demand.request].is_timed());
+    for demand in &mut demands {
+        demand.bus_piece_count *= cell.estimate_watched_share(&cell.requests[demand.request], demand.due_in_s);
+    }
     let position = demands.iter().position(|demand| demand.request == slot).expect("the request lacks pieces");
     cell.envelope.measure_bus_occupancy(clock.get_conditions(tolerance_s), &demands, position) <= 1.0
 }
@@ -48,4 +53,19 @@ pub fn can_stream(cell: &Cell, clock: &BusClock, demands: &[Demand], slot: Reque
 /// Like [`can_stream`], if the bus carried no other request.
 pub fn can_stream_alone(cell: &Cell, clock: &BusClock, demands: &[Demand], slot: RequestSlot) -> bool {
     can_stream(cell, clock, &Vec::from_iter(demands.iter().copied().filter(|demand| demand.request == slot)), slot)
+}
+
+/// Returns whether the origin could send what no sharer holds of request `slot` in time for its player, beside the
+/// `booked_share` of its cap that deadlines need. `demands` are the cell's.
+pub fn can_origin_stream(cell: &Cell, demands: &[Demand], slot: RequestSlot, booked_share: f64) -> bool {
+    let request = &cell.requests[slot];
+    let free_rate = cell.envelope.origin_share_rate * f64::from(cell.parameters.cell_count) * (1.0 - booked_share);
+    let link_rate = cell.get_link(request.phone).piece_rate.unwrap_or(f64::INFINITY);
+    let mut total_count = 0.0;
+    demands.iter().filter(|demand| demand.request == slot).all(|demand| {
+        let exclusive_count = cell.count_exclusive_pieces(demand.into());
+        total_count += if demand.is_reachable { demand.shortfall.min(exclusive_count) } else { demand.shortfall };
+        let rate = if demand.is_reachable { free_rate } else { free_rate.min(link_rate) };
+        total_count == 0.0 || total_count <= rate * (demand.due_in_s + START_TOLERANCE_S)
+    })
 }

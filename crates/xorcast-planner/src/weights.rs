@@ -14,7 +14,7 @@ use xorcast_proto::timing::PROGRESS_INTERVAL;
 use crate::cell::Cell;
 use crate::clip::Clip;
 use crate::groups::{Group, MAX_GROUP_SIZE, Member, SEGMENT_SET_COUNT};
-use crate::request::RequestSlot;
+use crate::request::{Request, RequestSlot};
 use crate::segments::Part;
 
 /// A cell paces its requests when its plain schedule is longer than this share of the deadline.
@@ -30,6 +30,11 @@ const MULTICAST_GAIN: f64 = 0.7;
 const MIN_PLAYBACK_LEAD_S: f64 = 1.0;
 /// Such a segment has less time to meet partners, so its price is higher by this factor.
 const PLAYBACK_PRICE_FACTOR: f64 = 1.5;
+/// That holds for a play's segment only within this time of its player. A later one has the second factor.
+const NEAR_PLAYBACK_S: f64 = 5.0;
+const FAR_PRICE_FACTOR: f64 = 0.8;
+/// A play's segment is paced by this power of its remaining time, so most of it is sent late, when its fan has stayed.
+const PLAY_PACE_EXPONENT: f64 = 0.6;
 /// The urgency is the square root of the pieces left over those that an even pace leaves. Without this limit it would
 /// grow without bound at the due time.
 const MAX_URGENCY: f32 = 2.0;
@@ -52,6 +57,12 @@ pub fn estimate_price(cell: &Cell, clip: &Clip, request_count: f64) -> f64 {
 pub fn estimate_receiver_count(cell: &Cell, clip: &Clip, airtime_price: f64) -> f64 {
     let other_count = if cell.is_multicast() { clip.requesters.len() - 1 } else { 0 };
     1.0 / airtime_price + MULTICAST_GAIN * other_count as f64
+}
+
+/// Returns the factor on the price of a segment of `play`. Pieces for a fan who leaves are wasted, and waiting tells.
+fn weigh_play(cell: &Cell, play: &Request, demand: &Demand) -> f64 {
+    let factor = if demand.due_in_s < NEAR_PLAYBACK_S { PLAYBACK_PRICE_FACTOR } else { FAR_PRICE_FACTOR };
+    factor * cell.estimate_watched_share(play, demand.due_in_s).powi(2)
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -107,7 +118,11 @@ impl Weights {
             let deadline_s = cell.parameters.deadline_s;
             let (price, time_share) = if demand.due_in_s < demand.time_left_s - MIN_PLAYBACK_LEAD_S {
                 let window_s = segment.start_time.map_or(0.0, |time| time.as_secs_f64()).max(1.0);
-                (PLAYBACK_PRICE_FACTOR, (demand.due_in_s - FAULT_GAP_S).max(0.02) / window_s)
+                let time_share = (demand.due_in_s - FAULT_GAP_S).max(0.02) / window_s;
+                match &cell.requests[demand.request] {
+                    play if play.is_play => (weigh_play(cell, play, demand), time_share.powf(PLAY_PACE_EXPONENT)),
+                    _ => (PLAYBACK_PRICE_FACTOR, time_share),
+                }
             } else {
                 (1.0, (demand.time_left_s - FAULT_GAP_S - PROGRESS_INTERVAL.as_secs_f64()).max(0.02) / deadline_s)
             };

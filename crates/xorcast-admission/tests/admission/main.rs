@@ -5,6 +5,7 @@ mod feasibility;
 mod fixtures;
 mod forecast;
 mod ledger;
+mod plays;
 mod price;
 mod rate_meter;
 mod schedule;

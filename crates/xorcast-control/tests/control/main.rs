@@ -19,6 +19,7 @@ mod legacy;
 mod origins;
 mod ownership;
 mod placement;
+mod plays;
 mod prefetch;
 mod readiness;
 mod renditions;

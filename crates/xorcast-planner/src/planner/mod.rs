@@ -232,7 +232,8 @@ impl Planner {
         let slot = self.cell.insert_request(now, view, phone, &spec);
         let clip = &self.cell.clips[self.cell.requests[slot].clip];
         self.cell.requests[slot].withdrawn_pieces = clip.collect_withdrawn_pieces(&self.cell.phones);
-        self.check_request(now, view, slot, Occasion::Arrival(&spec)).map_err(|Overloaded| {
+        let result = self.check_request(now, view, slot, Occasion::Arrival(&spec));
+        result.inspect(|_| self.cell.plays.discard_backlog()).map_err(|Overloaded| {
             self.remove_request(slot);
             self.draw_refusal(RefusalReason::Overloaded)
         })
@@ -308,6 +309,7 @@ impl Planner {
         }
         if known_slot.is_none() {
             self.resumed_at = now;
+            self.cell.plays.discard_backlog();
             self.cell.requests[slot].is_resumed = true;
             self.cell.requests[slot].playback_start = spec.deadline - self.cell.parameters.get_deadline();
         }
@@ -379,6 +381,10 @@ impl Planner {
 
     /// Forgets a request, whether admitted or active. Idempotent.
     pub fn close_request(&mut self, request: RequestId) {
+        let open = self.cell.find_request(request).map(|slot| &self.cell.requests[slot]);
+        if let Some(play) = open.filter(|open| open.is_play && open.is_active() && open.sum_remaining() > 0.0) {
+            self.cell.plays.record_departure(self.cell.refreshed_at, play);
+        }
         self.remove_requests(|open| open.id == request);
     }
 

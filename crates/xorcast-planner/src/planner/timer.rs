@@ -56,6 +56,15 @@ impl Planner {
             segment.peak_exposed_count = segment.peak_exposed_count.max(demand.shortfall_after_loss);
         }
         let origin_load = self.admission.get_origin_load();
+        if self.cell.count_plays() == 0 {
+            self.cell.plays.discard_backlog();
+        } else {
+            self.cell.plays.record_backlog(now, self.clock.get_transmission_rate(), &demands);
+            // Otherwise the origin has no room for a segment that has waited.
+            if origin_load == OriginLoad::Slack {
+                self.cell.limit_read_ahead(self.clock.get_transmission_rate(), &mut demands);
+            }
+        }
         // Otherwise the origin makes up for the airtime that stalls cost, and no player waits for another phone.
         if origin_load == OriginLoad::Overloaded {
             defer_stalled_flows(&self.cell, self.clock.get_transmission_rate(), &mut demands);
@@ -71,6 +80,9 @@ impl Planner {
             let round_planner =
                 RoundPlanner::new(&mut self.cell, &mut self.pool, &mut self.matcher, &self.clock, weights);
             let plan = round_planner.plan_round(&mut schedule);
+            if plan.airtime_s < ROUND_DURATION.as_secs_f64() {
+                self.cell.plays.discard_backlog();
+            }
             self.issue_orders(now, plan, outputs);
             // The only holder of their pieces may have left since the last refresh.
             for slot in schedule.unserved_requests {
