@@ -25,7 +25,7 @@ fn overloaded_cell_streams_more_clips_than_it_downloads() {
 fn idle_cell_delivers_a_play_only_ahead_of_its_player() {
     let (figures, records) = simulate_demo(|options| (options.demand, options.play_share) = (0.05, 1.0));
     assert_eq!(figures.plays.smooth_share, 1.0);
-    let delivered: Vec<_> = records.iter().filter(|record| record.plain_bytes > 0).collect();
+    let delivered: Vec<_> = records.iter().filter(|record| record.plain_bytes > Some(0)).collect();
     assert!(!delivered.is_empty());
     for record in delivered {
         assert!(record.finished_at_s.unwrap() > record.decided_at_s.unwrap() + 20.0, "{record:?}");
