@@ -6,6 +6,7 @@ The testers' scripts that these files mention are not in the repository.
 
 ## Open
 
+- [Two plays of an unplaced clip are late behind a small origin](bugs/late-plays-of-unplaced-clip.md)
 - [A replica at its file limit can starve distant phones](bugs/displacement-starves-distant-phones.md)
 - [A real cell with a feed gave half as many originals as the simulator](bugs/real-feed-refuses-originals.md)
 - [On a medium whose senders take turns, a crowd for one uncached clip is served less](bugs/planner-assumes-fifo-medium.md)
