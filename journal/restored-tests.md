@@ -118,7 +118,17 @@ An independent model reviewer read every change of an existing test from 7f7985b
 | 4ceb7ea9 | Random faults with phones, and phones of one busy or slow origin, lost their tests. Two measurements begin later | Restored, except the first measurement, because origins now wait 400 ms after a start |
 | bc0ee1c2 | The takedown and the publication of every tenth clip became one revision. The origin scheme's top-up counted only its new clip | Restored for `coded`, which downloads 19% of a quota, and for the top-up. See the limit below |
 | 0a6a41fa | Arbitrary bytes for four decoders became one changed byte of one message, inside a product commit | Restored as a round trip |
-| a72796e8 | No fixture pins the bytes of format 5, or the effect of its commands | **Not restored** while that format changes. It needs one before its release |
+| a72796e8 | No fixture pins the bytes of format 5, or the effect of its commands | Restored: `version5.bin` pins commands, snapshots and effects, and `format-5.tar.gz` a whole cluster's files |
+
+Some of those restorations, and one later change, were still weaker:
+
+| Commit | Weakening | Outcome |
+| --- | --- | --- |
+| 7ac789b4 | The fills' share of the time was checked only as 15 to 50%, and nothing resumed a starved fill | Restored within 0.1 s, over 200 s instead of 1,000. A starved fill times out after 30 s, and the same client then succeeds |
+| f16eb08a | A phone whose only reachable origin is slow lost its test | Restored with its limits |
+| cae9ce70 | The encoded size had no bound | Restored, except for the defaults of fields that the input omits, which CBOR writes out |
+| 26bcad83 | The cap was only lowered, and the sequences skipped restores beside other state | Both restored. Such a restore must be refused, or wait without displacing anything |
+| 84ac8ab4 | See above | **Not restored.** Within an hour, unrelated changes of the planner took that one seed above 37%, and then to 33.0%. The floor stays an expected failure |
 
 These promises of 0.4.0 ended with their mechanisms, so their tests stay removed:
 
