@@ -135,6 +135,12 @@ async fn cluster_of_0_4_0_restarts_without_downloading_a_piece() {
     check_restart_with_details("0.4.0").await;
 }
 
+/// The fixture of the next release replaces this one.
+#[tokio::test]
+async fn cluster_of_store_format_5_restarts_without_downloading_a_piece() {
+    check_restart_with_details("format-5").await;
+}
+
 /// Starts a cluster without a recorded match, whose two phones have not reconnected, and runs the script that
 /// `format_script` returns for the token ID of phone 1. Returns the number of phones that `readiness` then counts,
 /// and how many of those it reports as possibly revoked. The archive has one revocation of an unknown token.
