@@ -38,3 +38,15 @@ Two reference cells on three replicas, at halftime, before these changes: 271 ms
 
 No function has 5% of the samples. At 9 µs per transmission and 5.6 µs per message, a cell's 3,000 transmissions and 2,000 messages a second need about
 40 ms/s. The planners' threads took 76. Halving the whole needs fewer orders, which [costs served share](control-plane.md).
+
+## Four cells against 0.4.0
+
+`CELLS=4 scripts/measure-control-plane EXECUTABLE --scale 200` on four cores of a saturated machine, alternately:
+
+| | Replicas at halftime, ms/s | Served | Idle phones, ms/s |
+| --- | --- | --- | --- |
+| 0.4.0 | 437, 414 | 84.3%, 81.4% | 261, 237 |
+| 23cfcf75 | 454, 455 | 78.6%, 73.8% | 481, 511 |
+
+That is 0.11 cores per cell for both, so the CPU time **did not fall**: it is below half of 0.24 only because four cells share the fixed part. The simulator serves 86.4% with
+both executables. The lower served share on real processes is not explained.
