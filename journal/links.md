@@ -76,6 +76,8 @@ The second and third rows had an outage reserve of 0.22 cells, by a patch, becau
 - Keeping a sole requester's link saturated with rescues moved 9,000 pieces from spare to deadline work and saved few relayed ones: 64.0% against 64.9%, with a startup p99 of 1.54 s.
 - Three startup segments instead of two gave the same 7 slow starts. Not charging them to the cell's pace gave 11.
 - Startup grants without a window, and replacing each unmeasured relay after 1.6 s, collapsed an origin of 15 Mbit/s: the duplicates queued behind the originals, and one request took 36 s. A relay is now replaced only after a later grant has overtaken it.
+- Startup grants of any size made two requests of `random` 241 late. Its clips last 8 s, so two segments are 40% of one, and they took the pace of earlier deadlines on an origin of 15 Mbit/s.
+  They now need an origin with slack, and must fit 0.4 s of the cell's share, which is about 200 pieces in `crowd`.
 
 **Twenty cells**, one simulation each. Seed 11 was used to find the last three rows above; its first row precedes them. No request was late.
 
@@ -84,6 +86,9 @@ The second and third rows had an outage reserve of 0.22 cells, by a patch, becau
 | 11, earlier | `crowd` | 56.7% | 58.5% | 2.93 s |
 | 11 | `crowd` | 56.7% | 58.3% | 1.53 s |
 | 11 | 5% slow; the other phones | 57.2% | 58.3% | 0.47 s |
+| 12, new | `crowd` | 60.2% | 64.5% | 1.44 s |
+
+Unequal links thus cost 1.6 and 4.3 points against the target of 3; the loss of seed 12 was not analyzed. Its two runs played 99.6 and 99.8%. All rows precede the limit on startup work below.
 
 The startup still misses 1 s. A third of the slow starts are in the first 5 s, when an idle bus lets every cell accept large originals that only the origin holds. Admission does not test their playback times against the origin.
 Two cells of `reference`, seed 31, serve 85.7% against 85.6% before, with a startup p99 of 0.50 s against 0.39 s; that pair also spans unrelated changes.

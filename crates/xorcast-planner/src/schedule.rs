@@ -92,8 +92,7 @@ pub struct OriginWork {
     pub is_link_required: bool,
     /// Whether the phone's link cannot carry more than this work in time, so that each moment of an idle link is lost.
     pub is_link_bound: bool,
-    /// Whether it is booked work that the start of playback waits for. The origin serves rescues in deadline order, so
-    /// issuing it ahead of its pace delays no earlier deadline.
+    /// Whether it is booked work that the start of playback waits for. It is issued ahead of the cell's pace.
     pub is_starting_playback: bool,
     /// Time until the origin must have sent them.
     pub time_left_s: f64,
@@ -159,6 +158,9 @@ impl CellSchedule {
             demands.iter().zip(overflow_counts.clone()).map(add_unconfirmed_pieces).unzip();
         let mut origin_work = list_origin_work(conditions, Class::Deadline, &origin_demands, origin_counts.into_iter());
         extend_link_bound_work(cell, &mut origin_work);
+        // Larger work, or any at an origin without slack, would delay the cell's grants for earlier deadlines.
+        let max_startup_count = f64::from(origin_load == OriginLoad::Slack) * envelope.origin_share_rate * GRANT_TIME_S;
+        origin_work.iter_mut().for_each(|work| work.is_starting_playback &= work.piece_count <= max_startup_count);
         let (mut by_deadline, gain) = (demands.clone(), cell.get_playback_gain());
         for (demand, overflow_count) in by_deadline.iter_mut().zip(overflow_counts) {
             if demand.time_left_s > OUTCOME_TIME_S {
