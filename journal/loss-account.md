@@ -58,3 +58,14 @@ in one window, so by arithmetic XORs could add at most 2 points there.
 
 The reserve for moves assumes that a request stays for half of its deadline. A trial booked only the time that the backlog needs, and served in order of due time while phones were
 leaving. It served 58.5%, so the booked stay is not what binds that reserve.
+
+## Confirmation on 20 cells
+
+`--preset mixed --cells 20 --warm-up-s 1800`, new seeds, one run each. The later column also has the other changes since the release. Figures are the served share, the coded share and the served share of the bytes.
+
+| Seed | Release 0.4.0 | With waiting and the size factor |
+| --- | --- | --- |
+| 9301 | 79.3%, 48.9%, 57.7% | 79.3%, 50.4%, 55.6% |
+| 9302 | 84.9%, 62.0%, 61.4% | 84.9%, 62.8%, 60.2% |
+
+The size factor's gain in four cells did not carry over, and it serves 1 to 2 points fewer bytes. It was not measured alone at this size. The goal of 3 points is missed.

@@ -32,3 +32,5 @@ move, where more requests are open when their phones enter the full cell: 57.6% 
 
 A waiting request also holds its reserves at the origin for longer. Two stored small venues, in which the outage reserve refuses most requests, fell from 35.9% to 33.8% and from 37.5%
 to 34.2%. A cell now stops waiting for one deadline after a reserve has refused one of its requests. The table above predates that.
+
+That left one of the two at 34.2% with its own seed. Cells therefore never wait in a venue whose origin could not stand in for a full bus: 37.9% and 40.0%.

@@ -122,10 +122,14 @@ impl Envelope {
     }
 
     /// Returns the share of the cap that the outage reserve leaves when every bus is full, for the allocation's model.
-    /// Each transmission of a full bus has about two receivers, and admission holds that reserve near two thirds.
+    /// Admission holds that reserve near two thirds.
     pub fn estimate_unreserved_share(&self) -> f64 {
-        let outage_rate = 2.0 * f64::from(self.outage_count) * self.bus_goodput * self.piece_bytes;
-        (1.0 - outage_rate / self.get_cap().max(1.0)).clamp(1.0 / 3.0, HEADROOM)
+        (1.0 - self.estimate_outage_share()).clamp(1.0 / 3.0, HEADROOM)
+    }
+
+    /// Returns the share of the cap that the outages of full buses need. Each transmission has about two receivers.
+    pub fn estimate_outage_share(&self) -> f64 {
+        2.0 * f64::from(self.outage_count) * self.bus_goodput * self.piece_bytes / self.get_cap().max(1.0)
     }
 
     /// Returns the origin's cap in bytes per second.

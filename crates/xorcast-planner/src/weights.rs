@@ -94,8 +94,10 @@ impl Weights {
     pub fn new(cell: &Cell, demands: &[Demand], unplanned_counts: &[f64], backlog_share: f64) -> Self {
         let slot_count = cell.queue.iter().max().map_or(0, |slot| slot + 1);
         let is_loaded = backlog_share > PACING_BACKLOG_SHARE;
-        // A request that waits holds its reserves at the origin for longer.
-        let may_wait = !is_loaded && cell.tuning.is_paced && cell.refreshed_at >= cell.reserve_short_until;
+        // A request that waits holds its reserves at the origin for longer. An origin that cannot stand in for a full
+        // bus limits the cell before its airtime does.
+        let has_reserves = cell.refreshed_at >= cell.reserve_short_until && cell.envelope.estimate_outage_share() < 1.0;
+        let may_wait = !is_loaded && cell.tuning.is_paced && has_reserves;
         let expects_partners = |demand: &Demand| {
             let clip = &cell.clips[cell.requests[demand.request].clip];
             let partner_count = (cell.requests.len() - clip.requesters.len()) as f64;
