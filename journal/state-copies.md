@@ -47,6 +47,7 @@ No function has 5% of the samples. At 9 µs per transmission and 5.6 µs per mes
 | --- | --- | --- | --- |
 | 0.4.0 | 437, 414 | 84.3%, 81.4% | 261, 237 |
 | 23cfcf75 | 454, 455 | 78.6%, 73.8% | 481, 511 |
+| a19ecb09, before these changes; one later run | 363 | 70.5% | 539 |
 
 That is 0.11 cores per cell for both, so the CPU time **did not fall**: it is below half of 0.24 only because four cells share the fixed part. The simulator serves 86.4% with
-both executables. The lower served share on real processes is not explained.
+both executables. The lower served share on real processes is not explained. It precedes these changes, as does the idle phones' cost.
