@@ -7,7 +7,7 @@ airtime only at the peak. A prototype with one long deadline gained 8 points, bu
 was tuned for each workload.
 
 Figures are simulated, in percent. "Reference" is 2 cells, `mixed` 2 cells, and `feed` 1 cell with low renditions of 1/8, all of seed 1 and
-one run each, so a point is noise. docs/performance.md has the figures of larger venues.
+one run each, so a point is noise. **They have the further segments below, which the product lacks,** unless they say otherwise.
 
 ## A play is a request whose segments have their own deadlines
 
@@ -28,7 +28,7 @@ A segment decodes only as a whole, and the fifth held everything after 18.2 s.
 | Send the last segment stripe by stripe | Frames, XORs and reports deal in whole pieces, and a venue with small pieces has one stripe. Not built |
 | Send its source pieces in order | With 50 stripes a source piece is no range of time. Most cached pieces are recovery pieces, which would help only at the end, and each lost source piece would need that very piece from a sharer. Not built |
 | Segments of a fixed length, with a window of them in the planner | A request needs all at once, and its planning time grows with their number. Not built |
-| **Up to four geometric segments after 18.2 s, each at least 1.4 times as late as it starts** | A 60 s clip gets 7. A long clip needs a constant multiple of its playback rate: 1.9 at 240 s, 2.4 at 600 s |
+| Up to four geometric segments after 18.2 s, each at least 1.4 times as late as it starts ([patch](streaming-segments.patch)) | A 60 s clip gets 7. A long clip needs a constant multiple of its playback rate: 1.9 at 240 s, 2.4 at 600 s |
 
 The segments are part of the encoding, so a stored clip keeps its five, and its caches stay valid. It plays with the same code and promise,
 and its last segment is due as a whole. With the first price below, five segments refused 16.8% of the reference plays, and seven 10.4%.
@@ -38,7 +38,18 @@ and its last segment is due as a whole. With the first price below, five segment
 | Reference | 86.2 / 75.6 | 85.9 / 75.7 |
 | `mixed`, three seeds | 81.9 / 53.7; 76.6 / 43.1; 83.7 / 57.6 | 80.4 / 53.3; 76.5 / 43.6; 83.7 / 57.6 |
 
-The simulations took 10 to 20% more CPU time. An XOR group's member had a table entry for each of its 32 sets of segments. 256 sets would
+**The patch is not applied, because it harms crowds of requests.** With 160 requests for one long, barely cached clip and a small origin, 54%
+were served instead of 100%: the booking for a sharer loss rose from 0.74 to 0.90 of the cap. The cause is probably that a flow costs the maximum
+over its requesters in each segment, and the sum of those maxima grows with the segments. Merging the demands of a request's last segments may fix it.
+
+| Smooth share | Reference | `mixed` | `feed` |
+| --- | --- | --- | --- |
+| **Five segments** | 88.5 | 76.7 | 76.5 |
+| With the patch, 20 cells, one seed | 93.5 | 85.0 | 79.7, with a fifth of the search |
+
+With five segments, an overloaded `demo` cell with clips of 96 s played 75% smoothly, and served 85% as requests: the price is tuned for the patch.
+
+With the patch, the simulations took 10 to 20% more CPU time. An XOR group's member had a table entry for each of its 32 sets of segments. 256 sets would
 have limited a cell to 255 coded requests, so a member now has two indexes into tables of 16, and takes the higher value.
 
 ## The price

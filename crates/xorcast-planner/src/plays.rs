@@ -121,7 +121,8 @@ impl Cell {
             let segments = &self.requests[demand.request].segments;
             let window =
                 segments[demand.segment].delay.saturating_sub(segments[demand.segment.saturating_sub(1)].delay);
-            let needed_in_s = demand.due_in_s.min(demand.time_left_s - self.parameters.deadline_s);
+            let is_timed = self.requests[demand.request].is_timed();
+            let needed_in_s = if is_timed { demand.due_in_s } else { demand.time_left_s - self.parameters.deadline_s };
             !self.requests[demand.request].is_play
                 || needed_in_s <= window.as_secs_f64() + read_ahead_s
                 || (demand.link_deficit > 0.0 && demand.bus_piece_count < demand.piece_count)
