@@ -78,6 +78,8 @@ The second and third rows had an outage reserve of 0.22 cells, by a patch, becau
 - Startup grants without a window, and replacing each unmeasured relay after 1.6 s, collapsed an origin of 15 Mbit/s: the duplicates queued behind the originals, and one request took 36 s. A relay is now replaced only after a later grant has overtaken it.
 - Startup grants of any size made two requests of `random` 241 late. Its clips last 8 s, so two segments are 40% of one, and they took the pace of earlier deadlines on an origin of 15 Mbit/s.
   They now need an origin with slack, and must fit 0.4 s of the cell's share, which is about 200 pieces in `crowd`.
+- Placement's small grants made requests late in two stored workloads, whose clip is published 1 s before the burst on a small origin. Grants of 128 pieces did not. The probable cause is the keepalives of 30 waiting fetches instead of 4.
+  A cell now opens only as many as its share of the origin serves in 2 s, about 64 in `crowd`. Both workloads pass; `crowd` was not measured again.
 
 **Twenty cells**, one simulation each. Seed 11 was used to find the last three rows above; its first row precedes them. No request was late.
 

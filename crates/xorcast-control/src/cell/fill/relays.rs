@@ -7,6 +7,7 @@ use xorcast_coding::hash_encoding;
 
 use xorcast_proto::{
     ContentId, CoordinatorMessage, FILL_RELAY_PIECES, Grant, GrantSerial, PhoneId, PieceIndex, Priority, Timestamp,
+    VenueParameters, to_bytes_per_second,
 };
 
 use super::broadcast::Outcome;
@@ -31,6 +32,13 @@ fn get_grant_limit(sharers: &Sharers, phone: PhoneId) -> usize {
 /// Returns how many pieces one grant to each sharer can have.
 pub(super) fn count_grantable_pieces(sharers: &Sharers) -> usize {
     sharers.iter().map(|phone| get_grant_limit(sharers, phone)).sum()
+}
+
+/// Returns how many fetches a cell may have open. The origin pays keepalives for each one that waits, which can take
+/// a fifth of a small cap from the requests.
+fn get_max_fetch_count(parameters: &VenueParameters) -> usize {
+    let piece_rate = to_bytes_per_second(parameters.origin_mbit_s) / parameters.geometry.piece_bytes() as f64;
+    (piece_rate / f64::from(parameters.cell_count) * FETCH_TIME_S / UNMEASURED_GRANT_PIECES as f64).ceil() as usize
 }
 
 struct Relay {
@@ -141,6 +149,8 @@ impl Relays {
             let is_slow = get_grant_limit(sharers, phone) < UNMEASURED_GRANT_PIECES;
             (is_slow, self.0.get(&phone).map(|relay| relay.granted_at))
         });
+        let open_count = self.0.values().filter(|relay| relay.open_grant.is_some()).count();
+        phones.truncate(get_max_fetch_count(&context.shared.config.parameters).saturating_sub(open_count).max(1));
         for phone in phones {
             let count = pieces.len().min(get_grant_limit(sharers, phone));
             let Some(pieces) = pieces.split_off(..count).filter(|pieces| !pieces.is_empty()) else { break };
