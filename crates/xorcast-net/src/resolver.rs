@@ -77,8 +77,8 @@ impl Resolver {
         };
         if state.send_if_modified(mark_started) {
             let (look_up, thread_state, name) = (self.look_up.clone(), state.clone(), host.to_owned());
-            let thread = std::thread::Builder::new().name("resolver".into());
-            if let Err(error) = thread.spawn(move || record_result(&thread_state, &name, look_up(&name))) {
+            let run_lookup = move || record_result(&thread_state, &name, look_up(&name));
+            if let Err(error) = crate::spawn_detached_thread("resolver", run_lookup) {
                 record_result(&state, host, Err(error));
             }
         }

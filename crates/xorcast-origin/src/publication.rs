@@ -13,7 +13,7 @@ use futures_util::TryStreamExt;
 use tokio::sync::{Semaphore, oneshot};
 use xorcast_api::{ApiError, ErrorCode, UploadQuery, UploadResult};
 use xorcast_editor::{Draft, DraftError, Editor, EditorError, LocalCopies, PublicationEvent, parse_clock_duration};
-use xorcast_net::Token;
+use xorcast_net::{Token, spawn_detached_thread};
 use xorcast_proto::{MediaType, validate_clip_id};
 use xorcast_validation::ValidationError;
 
@@ -69,7 +69,7 @@ pub async fn publish_body(
         });
         _ = sender.send(result);
     };
-    std::thread::Builder::new().name("publication".into()).spawn(run_publication).map_err(create_unavailable_error)?;
+    spawn_detached_thread("publication", run_publication).map_err(create_unavailable_error)?;
     receiver.await.map_err(create_unavailable_error)?.map(Json)
 }
 
