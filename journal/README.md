@@ -41,6 +41,7 @@ The manual states these, and their tests keep their assertions.
 
 ## Fixed
 
+- [A phone crashed while it started a name lookup](bugs/detached-thread-crash.md)
 - [Poster reads make an accepted request late](bugs/posters-delay-accepted-request.md)
 - [The last pieces of a request waited on a slow link](bugs/last-pieces-wait-on-slow-link.md)
 - [Replicas that have all lost their disks serve an empty cluster until an origin answers](bugs/empty-replicas-serve-before-origins.md)

@@ -68,3 +68,64 @@ rejoined the shares of the cap 79 times, and no other origin did.
 | An archive compacts when its entries have twice its snapshot's bytes, and the archives take turns at 50 MB/s | Snapshots were five times the log's traffic, and all came at once |
 | A snapshot is due after as many bytes as the last one has, and at least 24 MB | The cost per logged byte no longer grows with the venue. The price is a longer replay after a restart |
 | 10,000 entries stay in the log after a snapshot, not 100 | 100 entries were 0.4 s, so an archive that was busy storing one snapshot needed the next |
+
+## Second account: 100,000 phones, at commit 23cfcf75
+
+That commit has the changes above, [disconnects idle phones](suspended-connections.md), and shares the state with its readers. It took three runs, on
+the same kinds of host, to reach a halftime of the full size.
+
+| Run | Result |
+| --- | --- |
+| 100 cells, the workload above | No halftime. 99% of the phones were filled after about 140 s, but up to 1% of most hosts' phones never counted as filled and connected. The replicas were at their file limit, and [starved distant phones](bugs/displacement-starves-distant-phones.md) |
+| 45 cells, the first account's files | **Invalid, and far worse: 22.4% served, 498 late, 48 unfinished.** Placement's relays held 146,000 connections to the origins, against 26,000 before, and the harness's link proxies ran out of files. The stuck requests then made [every cell refuse everything](bugs/overdue-request-blocks-admission.md) from 10 to 30 s. The hosts also lost 17% of their time, against 4%. No replica lagged, and the leader never changed |
+| 100 cells with `--link-mbit-s 0 --link-rtt-ms 0`, which needs no proxies | Below. An uncommitted change of the harness let a host start with unfilled phones |
+
+In the last run, at most 45,600 apps ran at once. **Only 83 of the 100 phone hosts wrote results**, so `xorcast merge` and `check` could not run,
+and the figures are those of these hosts' 30,639 requests. That flatters the run: the other 17 were the worst hosts, and six of them ended before
+the burst, which relieved the replicas.
+
+| Hosts | Why they have no results |
+| --- | --- |
+| 4 | One phone each [crashed in `pthread_detach`](bugs/detached-thread-crash.md), which ends a host's run before the replay |
+| 1 | The host could start no further thread, and a phone aborted |
+| 1 | Its radio did not answer the harness for 10 s |
+| 11 | 10 to 166 phones were not filled at the start, and the hosts still waited for their events |
+
+| Phase | Half, 90%, last | Tail | Limit |
+| --- | --- | --- | --- |
+| Start and publishing | 30.5, 30.6, 30.6 s | 0 s | 2 s, as above |
+| Fill | 102, 138, 339 s | 201 s | 5 s: 750 GB, counted as above. The last host had ordinary steal, and three phones that it did not fill |
+| Halftime, last completion by host | 92.3, 95.7, 151.5 s | 56 s | Arrivals end at 89.5 s. One host replayed events up to 229 s late |
+
+| | Real | The simulator, for the same requests |
+| --- | --- | --- |
+| Served; played | 41.3%; 98.3% | 62.1%; 100% |
+| Served from 10 to 20 s | 22.0% | 51.9% |
+| Decision: median; slowest 1% | 0.20; 0.88 s | The round trip is 0.04 s |
+| First verified bytes: median; slowest 1% | 0.35; 2.2 s | Startup 0.12; 0.48 s |
+| Late or unfinished; wrong hashes | 5; 0 | 0; 0 |
+
+The five were all on hosts with more than 10% steal. Those hosts served 43.8%, and the others 40.1%, so slow hosts do not explain the gap.
+
+| Phase | Hosts | Computing | Kernel | Waiting for disk | Stolen (worst host) | Idle |
+| --- | --- | --- | --- | --- | --- | --- |
+| Fill, to 90% | Replicas | 22 | 38 | 2 | 6 (10) | 33 |
+| | Origins | 19 | 32 | 0 | 10 (39) | 39 |
+| | Phones | 29 | 49 | 0 | 5 (44) | 17 |
+| First half | Replicas | 24 | 32 | 1 | 6 (12) | 38 |
+| First 45 s of the halftime | Replicas | 35 | 37 | 1 | 6 (12) | 21 |
+| | Origins | 6 | 15 | 0 | 10 (50) | 69 |
+| | Phones | 14 | 32 | 1 | 9 (44) | 44 |
+
+**Now the replicas are busy.** No replica lagged, and each planned 20 cells. But all five reported overload during the burst, and an overloaded
+planner gives low renditions: nearly all of the gap is originals that became low renditions. On the sampled replica, the planners' threads took 34% of
+the machine, the tunnel 14%, and the API, Raft and handshakes 10%. The replicas' threads waited for a core twice as long as they ran.
+
+## What stands in the way
+
+1. The planners' CPU time per cell. Their profile is flat ([coordinator-scale.md](coordinator-scale.md)), so the next step is fewer messages and rounds, not
+   faster functions. Shedding also starts while a fifth of the machine is idle.
+2. 40,000 running phones per replica against 20,000 files. A standby that needed no connection would halve that.
+3. One group of stuck requests can still stop the admission of the whole venue.
+4. The harness: it runs every phone throughout the fill, which no venue does; one failed phone loses its host's results; and its proxies need 17
+   files per phone. The full size with unequal links, and with a power loss, has not run.

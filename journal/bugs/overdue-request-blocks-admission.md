@@ -14,3 +14,6 @@ A draft served overdue rescues last, and booked them over a whole deadline. It a
 
 **Partial fix.** A request books at most what its [measured link](../links.md) carries (`overdue_requests_on_slow_links_leave_the_origin_to_new_ones`).
 A link that delivers no byte yields no measurement, so the bug remains for phones that are cut off from the origins.
+
+**At scale.** In [a run of 45 cells](../time-account.md), about 550 requests got stuck when their phones could open no connection. All cells then refused
+all 5,746 requests from 10 to 30 s, with the buses nearly idle. That this bug was the cause is inferred from the timing.
