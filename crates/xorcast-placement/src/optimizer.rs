@@ -14,8 +14,7 @@ use crate::storage::{
 };
 use crate::{ClipAllocation, ClipForecast};
 
-/// The allocation expects this multiple of the forecast requests, because real bursts have a peak. Unequal sizes
-/// raise the peak further, by the root mean square of the requested sizes over their mean (journal/loss-account.md).
+/// The allocation expects this multiple of the forecast requests, because real bursts have a peak.
 const DEMAND_FACTOR: f64 = 1.25;
 /// A clip's surplus is divided by this power of its size. A small clip has less time to meet partners, and its
 /// requesters have fewer pieces to exchange.
@@ -322,11 +321,7 @@ fn list_demands(parameters: &VenueParameters, clips: &[ClipForecast]) -> Vec<Cli
     let max_weight = clips.iter().map(read_weight).fold(f64::MIN_POSITIVE, f64::max);
     let get_weight = |clip| (read_weight(clip) / max_weight).max(MIN_RELATIVE_WEIGHT);
     let forecast_count = (f64::from(parameters.phones_per_cell) * parameters.forecast_request_share).max(1.0);
-    let sum_size_powers =
-        |power| clips.iter().map(|clip| get_weight(clip) * f64::from(clip.source_piece_count.max(1)).powi(power)).sum();
-    let [weight_sum, size_sum, square_sum]: [f64; 3] = [0, 1, 2].map(sum_size_powers);
-    let size_factor = (square_sum * weight_sum).sqrt() / size_sum;
-    let count_per_weight = DEMAND_FACTOR * size_factor * forecast_count / weight_sum;
+    let count_per_weight = DEMAND_FACTOR * forecast_count / clips.iter().map(get_weight).sum::<f64>();
     let build_demand = |clip| ClipDemand {
         request_count: count_per_weight * get_weight(clip),
         piece_count: clip.source_piece_count.max(1).into(),
