@@ -119,7 +119,7 @@ fn highlight_costs_at_most_two_copies_and_thirty_seconds_in_every_scheme_that_us
 }
 
 #[test]
-fn slow_and_distant_relays_do_not_block_a_highlight() {
+fn slow_and_distant_phones_do_not_delay_a_highlight() {
     let mut workload = build_highlight_workload();
     // That needs 16 full relays, and a slow link needs 130 s to fill one.
     workload.clips[0].size_bytes *= 4;
@@ -129,7 +129,7 @@ fn slow_and_distant_relays_do_not_block_a_highlight() {
     }
     let results = run_workload(workload, Scheme::Coded, DEFAULT_SCALE);
     let (copy_count, time_s) = (results.origin_copy_count, results.get_placement_time_s());
-    assert!(copy_count <= 2.0 && time_s < 45.0, "{copy_count} copies, {time_s} s");
+    assert!(copy_count <= 2.0 && time_s < 30.0, "{copy_count} copies, {time_s} s");
     results.assert_full_caches(0..120);
 }
 
