@@ -418,15 +418,6 @@ pub enum CoordinatorMessage {
         #[cbor(n(1), with = "minicbor::bytes")]
         digest: Option<crate::Hash>,
     },
-    /// Replaces the planner's `AllocationChanged` during a match. It has what a `RefreshAssignment` with `quota_bytes`
-    /// would get. A phone that would not send that, or that awaits another answer, treats it as `AllocationChanged`.
-    #[n(52)]
-    AssignmentChanged {
-        #[n(0)]
-        assignment: Box<Assignment>,
-        #[n(1)]
-        quota_bytes: u64,
-    },
     #[n(70)]
     Rehearse(#[n(0)] Box<crate::RehearsalInvitation>),
 }
@@ -603,9 +594,6 @@ pub struct PhoneStatus {
     /// The measured round trip to the replicas.
     #[n(6)]
     pub round_trip_ms: Option<u32>,
-    /// The phone's planner, if it is connected. During a match, only that replica announces changes to the phone.
-    #[n(7)]
-    pub planner: Option<crate::ReplicaIndex>,
 }
 
 /// A completed clip of which the phone can send every piece with an index below `piece_count`.

@@ -93,7 +93,6 @@ fn delivery_messages_match_their_vectors() {
     let status = PhoneStatus {
         downlink_bytes_per_second: None,
         round_trip_ms: None,
-        planner: None,
         cell: CELL,
         has_radio: true,
         is_sharing: false,

@@ -6,12 +6,11 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use xorcast_proto::{
-    Assignment, CellId, CoordinatorMessage, EnrolmentOptions, FillGrant, ListingRevision, PhoneId, ReplicaIndex, Role,
-    Timestamp,
+    Assignment, CellId, CoordinatorMessage, EnrolmentOptions, FillGrant, ListingRevision, PhoneId, Role, Timestamp,
 };
 
 use super::notification_pass::NotificationPass;
-use crate::{ControlConfig, Output, ReplicaInput, SessionId, VenueState};
+use crate::{ControlConfig, Output, SessionId, VenueState};
 
 /// Limit on [`AssignmentService::short_assignments`], each of which has 8 bytes per clip version.
 const MAX_SHORT_ASSIGNMENTS: usize = 2048;
@@ -32,17 +31,8 @@ impl Enrolment {
 }
 
 #[derive(Default)]
-pub(super) struct PhoneSession {
-    pub(super) id: SessionId,
-    pub(super) cell: Option<CellId>,
-    planner: Option<ReplicaIndex>,
-    /// This replica has left an announcement to `planner`.
-    has_missed_announcement: bool,
-}
-
-#[derive(Default)]
 pub(super) struct AssignmentService {
-    pub(super) sessions: FxHashMap<PhoneId, PhoneSession>,
+    pub(super) sessions: FxHashMap<PhoneId, SessionId>,
     pass: NotificationPass,
     /// Committed enrolments that the local state has not applied yet.
     unapplied_enrolments: BTreeMap<PhoneId, Enrolment>,
@@ -61,31 +51,12 @@ impl AssignmentService {
         outputs: &mut Vec<Output>,
     ) {
         let current = self.sessions.entry(phone).or_default();
-        if current.id < session {
-            *current = PhoneSession { id: session, ..PhoneSession::default() };
-        }
+        *current = session.max(*current);
         outputs.push(build_notification(phone, state.get_allocation_revision()));
     }
 
-    pub(super) fn is_current_session(&self, phone: PhoneId, session: SessionId) -> bool {
-        self.sessions.get(&phone).is_some_and(|current| current.id == session)
-    }
-
-    /// Returns the announcement that the phone may have lost with its former planner.
-    pub(super) fn locate_phone(
-        &mut self,
-        state: &VenueState,
-        (phone, session): (PhoneId, SessionId),
-        (cell, planner): (CellId, Option<ReplicaIndex>),
-    ) -> Option<Output> {
-        let current = self.sessions.get_mut(&phone).filter(|current| current.id == session)?;
-        (current.cell, current.planner) = (Some(cell), planner);
-        std::mem::take(&mut current.has_missed_announcement)
-            .then(|| build_notification(phone, state.get_allocation_revision()))
-    }
-
     pub(super) fn remove_session(&mut self, phone: PhoneId, session: SessionId) {
-        if self.is_current_session(phone, session) {
+        if self.sessions.get(&phone) == Some(&session) {
             self.sessions.remove(&phone);
             self.unapplied_enrolments.remove(&phone);
         }
@@ -120,16 +91,11 @@ impl AssignmentService {
         config: &ControlConfig,
         state: &VenueState,
         phone: PhoneId,
-        Enrolment { options, .. }: Enrolment,
+        Enrolment { ticket_cell, quota_bytes, options }: Enrolment,
     ) -> Option<Output> {
-        let assignment = match state.is_match_in_progress() {
-            true => self.build_short_assignment(state, phone)?,
-            false => state.get_assignment(phone)?,
-        };
-        Some(build_answer(now, config, state, phone, options, assignment))
-    }
-
-    fn build_short_assignment(&mut self, state: &VenueState, phone: PhoneId) -> Option<Assignment> {
+        if !state.is_match_in_progress() {
+            return Some(build_answer(now, config, state, phone, options, state.get_assignment(phone)?));
+        }
         let revisions = Some((state.get_allocation_revision(), state.get_listing_revision()));
         if std::mem::replace(&mut self.short_assignment_revisions, revisions) != revisions
             || self.short_assignments.len() == MAX_SHORT_ASSIGNMENTS
@@ -137,7 +103,6 @@ impl AssignmentService {
             self.short_assignments.clear();
         }
         let (role, report_sequence) = state.get_enrolment(phone)?;
-        let (ticket_cell, quota_bytes) = state.get_ticket_and_quota(phone)?;
         let assignment =
             match self.short_assignments.entry((state.find_allocation_index(ticket_cell), role, quota_bytes)) {
                 Entry::Occupied(entry) => entry.into_mut(),
@@ -147,45 +112,13 @@ impl AssignmentService {
                     entry.insert(assignment)
                 }
             };
-        Some(Assignment { report_sequence, ..assignment.clone() })
+        Some(build_answer(now, config, state, phone, options, Assignment { report_sequence, ..assignment.clone() }))
     }
 
-    /// During a match, only a phone's planner notifies it.
-    pub(super) fn notify_phones(
-        &mut self,
-        replica: ReplicaIndex,
-        state: &VenueState,
-        is_overloaded: bool,
-        outputs: &mut Vec<Output>,
-    ) {
+    pub(super) fn notify_phones(&mut self, state: &VenueState, is_overloaded: bool, outputs: &mut Vec<Output>) {
         let revision = state.get_allocation_revision();
-        for phone in Vec::from_iter(self.pass.take_batch(revision, &self.sessions, is_overloaded)) {
-            let Some(session) = self.sessions.get_mut(&phone) else { continue };
-            let planner = session.planner.filter(|_| state.is_match_in_progress());
-            session.has_missed_announcement = planner.is_some_and(|planner| planner != replica);
-            match planner {
-                None => outputs.push(build_notification(phone, revision)),
-                Some(_) if session.has_missed_announcement => {}
-                Some(_) => outputs.push(Output::Replica(ReplicaInput::AssignmentDue { phone })),
-            }
-        }
-    }
-
-    /// Returns the phone's assignment, which saves it the request, or else only the revision.
-    pub(super) fn build_change(
-        &mut self,
-        now: Timestamp,
-        config: &ControlConfig,
-        state: &VenueState,
-        phone: PhoneId,
-        is_available: bool,
-    ) -> Output {
-        let quota_bytes = state.get_ticket_and_quota(phone).filter(|_| is_available && state.is_match_in_progress());
-        let change = quota_bytes.and_then(|(_, quota_bytes)| {
-            let assignment = add_fill_grant(now, config, state, phone, self.build_short_assignment(state, phone)?);
-            Some(Output::Phone { phone, message: CoordinatorMessage::AssignmentChanged { assignment, quota_bytes } })
-        });
-        change.unwrap_or_else(|| build_notification(phone, state.get_allocation_revision()))
+        let batch = self.pass.take_batch(revision, &self.sessions, is_overloaded);
+        outputs.extend(batch.map(|phone| build_notification(phone, revision)));
     }
 }
 
@@ -211,20 +144,9 @@ fn build_answer(
     state: &VenueState,
     phone: PhoneId,
     options: EnrolmentOptions,
-    assignment: Assignment,
-) -> Output {
-    let assignment =
-        add_fill_grant(now, config, state, phone, Assignment { enrolment_serial: options.serial, ..assignment });
-    Output::Phone { phone, message: CoordinatorMessage::Assignment(assignment) }
-}
-
-fn add_fill_grant(
-    now: Timestamp,
-    config: &ControlConfig,
-    state: &VenueState,
-    phone: PhoneId,
     mut assignment: Assignment,
-) -> Box<Assignment> {
+) -> Output {
+    assignment.enrolment_serial = options.serial;
     if state.is_match_in_progress() {
         // The factor covers hashes, headers and downloads that are interrupted and repeated.
         let byte_count =
@@ -232,5 +154,5 @@ fn add_fill_grant(
         let grant = FillGrant { phone, byte_count, expires_at: now + FILL_GRANT_LIFETIME };
         assignment.fill_grant = Some(config.signing_key.sign(grant));
     }
-    Box::new(assignment)
+    Output::Phone { phone, message: CoordinatorMessage::Assignment(Box::new(assignment)) }
 }

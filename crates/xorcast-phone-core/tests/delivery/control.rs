@@ -20,7 +20,6 @@ fn new_phone_reports_its_ticket_cell_and_does_not_share() {
                 is_sharing: false,
                 downlink_bytes_per_second: None,
                 round_trip_ms: None,
-                planner: None,
                 decode_mb_s: 300,
                 offers: Vec::new(),
             }),

@@ -208,7 +208,6 @@ impl MockCell {
             is_sharing: false,
             downlink_bytes_per_second: None,
             round_trip_ms: None,
-            planner: None,
             decode_mb_s: 300,
             offers: Vec::new(),
         };

@@ -115,7 +115,6 @@ impl CellModel {
             is_sharing,
             downlink_bytes_per_second: None,
             round_trip_ms: None,
-            planner: None,
             decode_mb_s: 300,
             offers: Vec::new(),
         };
