@@ -25,9 +25,10 @@ async fn revocation_covers_issued_tokens_and_the_log_has_every_value() {
         xorcast token list --token-file caller.token | tail -n +2 | cut -d' ' -f1 | sort | cmp - <(sort caller.id backend.id)
 
         issue_token phone backend.token phone --phone-id 1
-        for command in status 'token list' 'token issue viewer' 'token issue phone-issuer' "token revoke $(cat phone.id)"; do
+        for command in status 'token list' 'token issue viewer' 'token issue phone-issuer'; do
             expect_error 'scope does not permit' xorcast $command --token-file backend.token
         done
+        expect_error 'only an operator can revoke it' xorcast token revoke $(cat caller.id) --token-file backend.token
 
         publish_clip goal
         xorcast clip forecast --id goal --weight 7.5
