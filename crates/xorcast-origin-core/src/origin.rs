@@ -378,8 +378,10 @@ impl<S: PieceSource> Origin<S> {
 
     /// Returns the transfer to serve next. A fill waits for the fetches, also while their reads are pending.
     fn select_transfer(&self, max_chunk_bytes: u64) -> Option<FetchKey> {
-        if !S::IS_BLOCKING || !self.queue.has_sendable_fetch() {
-            return self.queue.get_first_key();
+        // A relay's fetch can have the priority of a fill, and is read ahead like any other fetch.
+        let first_key = self.queue.get_first_key()?;
+        if !S::IS_BLOCKING || self.queue.get_sendable_transfer(first_key).is_some_and(Transfer::is_fill) {
+            return Some(first_key);
         }
         let is_ready = |transfer: &Transfer<S::Clip>| {
             transfer.pending_chunks.is_first_ready() && !transfer.has_oversized_chunk(max_chunk_bytes)
