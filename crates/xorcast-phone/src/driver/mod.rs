@@ -76,6 +76,8 @@ pub(crate) struct Driver {
     connection_retries: watch::Sender<()>,
     /// Notified when the phone needs the replicas that have sent it `Disconnect`.
     connection_demands: watch::Sender<()>,
+    /// The app has given notice of its suspension, so placement demands no connection.
+    is_suspended: std::sync::atomic::AtomicBool,
     /// The replicas that have sent `Disconnect`, and to which the phone does not try to connect yet.
     deferred_link_count: AtomicUsize,
     /// Notified when the app runs again after a suspension.
@@ -160,6 +162,7 @@ impl Driver {
             network_changes: watch::Sender::default(),
             connection_retries: watch::Sender::default(),
             connection_demands: watch::Sender::default(),
+            is_suspended: false.into(),
             deferred_link_count: AtomicUsize::new(0),
             resumptions: watch::Sender::default(),
             silent_failures: Notify::new(),

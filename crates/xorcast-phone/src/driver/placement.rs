@@ -145,7 +145,7 @@ impl Driver {
                 }
             }
         }
-        if state.machine.needs_replica() {
+        if state.machine.needs_replica() && !self.is_suspended.load(std::sync::atomic::Ordering::Relaxed) {
             self.connection_demands.send_replace(());
         }
         self.placement_timer.schedule_timeout(state.machine.next_timeout());

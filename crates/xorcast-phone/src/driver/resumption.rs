@@ -74,6 +74,7 @@ impl ConnectionTester {
 
 impl Driver {
     pub fn set_suspended(&self, is_suspended: bool) {
+        self.is_suspended.store(is_suspended, std::sync::atomic::Ordering::Relaxed);
         self.update_delivery(|delivery, now, outputs| delivery.set_suspended(now, is_suspended, outputs));
         if !is_suspended {
             *self.clock_polled_at.lock() = get_timestamp();
