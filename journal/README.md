@@ -42,6 +42,7 @@ The manual states these, and their tests keep their assertions.
 
 ## Fixed
 
+- [The origin sent wrong symbols to placement's relays, and its pacer panicked](bugs/relay-fetch-bypasses-read-ahead.md)
 - [A phone crashed while it started a name lookup](bugs/detached-thread-crash.md)
 - [Poster reads make an accepted request late](bugs/posters-delay-accepted-request.md)
 - [The last pieces of a request waited on a slow link](bugs/last-pieces-wait-on-slow-link.md)

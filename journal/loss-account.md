@@ -47,9 +47,11 @@ Wrong guess: that playback times and the stall reserve hold the missing points. 
 | 2 | 80.3%, 71.8% | 84.7%, 68.6% |
 
 A higher demand helps where sizes differ, because it moves the quota from large clips, which the price refuses at the peak, to small ones. With equal sizes it
-only loses, and at 2 the model drops the tail's coverage, which costs 5 points that it does not predict. The factor is therefore multiplied by the root mean square of the requested sizes
+only loses, and at 2 the model drops the tail's coverage, which costs 5 points that it does not predict. The factor was therefore multiplied by the root mean square of the requested sizes
 over their mean: about 1.0 in the reference venue, 1.2 in `unforecast` and 1.4 in `mixed`. The fluctuation of a burst's bytes grows by that ratio, but applying it
 to the whole demand is a fit to these runs.
+
+**That multiplier was removed.** It gained nothing in 20 cells, and workload 4391 served 31.6% with it and 34.6% without.
 
 ## The mass move
 

@@ -71,7 +71,8 @@ rejoined the shares of the cap 79 times, and no other origin did.
 
 ## Second account: 100,000 phones, at commit 23cfcf75
 
-That commit has the changes above, [disconnects idle phones](suspended-connections.md), and shares the state with its readers. It took three runs, on
+That commit has the changes above, [disconnects idle phones](suspended-connections.md), and shares the state with its readers. It also has
+[messages for highlights](highlight-messages.md) that were later reverted. It took three runs, on
 the same kinds of host, to reach a halftime of the full size.
 
 | Run | Result |
