@@ -37,15 +37,19 @@ impl ClusterSurvey {
         let versions = BTreeSet::from_iter(self.list_running_servers().map(|(_, report)| report.version.as_str()));
         let adds_replicas = next.coordinators.len() > current.coordinators.len();
         let absent_server = self.list_servers().map(|(server, _)| server).find(|&server| !self.is_running(server));
-        match exiting_servers[..] {
-            // An earlier release would drop the keys that it lacks, and then disagree under the same revision.
-            _ if versions.len() > 1 && !current.differs_only_in_addresses(next) => ChangeCondition::Refusal(format!(
+        // An earlier release would drop the keys that it lacks, and then disagree under the same revision.
+        if versions.len() > 1 && !current.differs_only_in_addresses(next) {
+            return ChangeCondition::Refusal(format!(
                 "the servers run the versions {}; only a move is possible until the upgrade is finished",
                 Vec::from_iter(versions).join(" and ")
-            )),
-            _ if adds_replicas && let Some(server) = absent_server => ChangeCondition::Refusal(format!(
+            ));
+        }
+        if adds_replicas && let Some(server) = absent_server {
+            return ChangeCondition::Refusal(format!(
                 "cannot add a replica while {server} is down, because all servers must answer; start or move it first"
-            )),
+            ));
+        }
+        match exiting_servers[..] {
             _ if unsafe_changes.is_empty() => ChangeCondition::None,
             _ if is_live => ChangeCondition::Refusal(format!(
                 "cannot {} in the phase live, because accepted requests could miss their deadline; \
