@@ -3,6 +3,7 @@
 #[cfg(feature = "client")]
 mod archive;
 mod catalog;
+mod channels;
 #[cfg(feature = "client")]
 mod client;
 mod clip_id;
@@ -21,6 +22,7 @@ mod types;
 #[cfg(feature = "client")]
 pub use archive::*;
 pub use catalog::*;
+pub use channels::*;
 #[cfg(feature = "client")]
 pub use client::{ApiClient, ApiError, DASHBOARD_PATH, DEFAULT_WAIT_TIMEOUT};
 pub use clip_id::{KnownClipIds, compose_clip_id};

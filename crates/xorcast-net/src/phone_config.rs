@@ -57,6 +57,7 @@ fn select_phone_parameters(venue: &VenueParameters) -> VenueParameters {
         typical_quota_bytes: venue.typical_quota_bytes,
         bus_mbit_s: venue.bus_mbit_s,
         origin_mbit_s: venue.origin_mbit_s,
+        channel_mbit_s: venue.channel_mbit_s,
         control_rtt_ms: venue.control_rtt_ms,
         tolerated_stall_s: venue.tolerated_stall_s,
         geometry: venue.geometry,

@@ -34,7 +34,11 @@ pub(crate) fn check_setting(
 
 pub fn validate_venue(venue: &VenueParameters) -> Result<(), InvalidSetting> {
     let symbol_bytes = venue.geometry.symbol_bytes;
-    let rate_ranges = [("bus_mbit_s", venue.bus_mbit_s, 0.0, 1e7), ("origin_mbit_s", venue.origin_mbit_s, 0.0, 1e8)];
+    let rate_ranges = [
+        ("bus_mbit_s", venue.bus_mbit_s, 0.0, 1e7),
+        ("origin_mbit_s", venue.origin_mbit_s, 0.0, 1e8),
+        ("channel_mbit_s", venue.channel_mbit_s, 0.0, 1e7),
+    ];
     for (key, value, min, max) in venue.list_ranges().into_iter().chain(rate_ranges) {
         let expected = format_args!("a value from {min} to {max}");
         check_setting((min..=max).contains(&value), &format!("venue.{key}"), value, expected)?;

@@ -28,6 +28,10 @@ define_id! {
     CellId(u32)
 }
 define_id! {
+    /// A Wi-Fi channel: the access points whose phones share one goodput. Any number that is unique in the venue.
+    ChannelId(u64)
+}
+define_id! {
     /// A phone's index within its ticket's cell. It determines the pieces that the phone stores.
     Role(u32)
 }

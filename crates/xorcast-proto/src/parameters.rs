@@ -117,7 +117,7 @@ pub struct VenueParameters {
     pub phones_per_cell: u32,
     /// Cache quota of a typical phone.
     pub typical_quota_bytes: u64,
-    /// Rate of each cell's bus, frame headers included.
+    /// Rate of each cell's bus, frame headers included; 0 in a venue without a broadcast radio.
     pub bus_mbit_s: f64,
     /// Expected mean frame loss. Planners start from it and then measure.
     pub bus_loss: f64,
@@ -125,6 +125,10 @@ pub struct VenueParameters {
     pub bus_turnaround_us: f64,
     /// Egress cap of all origins together.
     pub origin_mbit_s: f64,
+    /// Goodput of each Wi-Fi channel, which all bytes from the origins to its phones share; 0 ignores channels.
+    /// Origins never exceed it, and measure how much of it other traffic leaves.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub channel_mbit_s: f64,
     pub control_rtt_ms: f64,
     /// Expected requests per phone in one burst.
     pub forecast_request_share: f64,
@@ -147,6 +151,10 @@ fn get_default_stall_s() -> f64 {
     1.5
 }
 
+fn is_zero(value: &f64) -> bool {
+    *value == 0.0
+}
+
 impl VenueParameters {
     /// Returns the reference venue with sizes and rates divided by `scale`.
     pub fn reference(scale: u64) -> Self {
@@ -160,6 +168,7 @@ impl VenueParameters {
             bus_loss: 0.05,
             bus_turnaround_us: 0.0,
             origin_mbit_s: 10_000.0 / scale as f64,
+            channel_mbit_s: 0.0,
             control_rtt_ms: 40.0,
             forecast_request_share: 0.375,
             forecast_burst_s: 90.0,

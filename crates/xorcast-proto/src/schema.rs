@@ -1,7 +1,8 @@
 //! The JSON schemas of the types that the HTTP API's bodies contain.
 
 use crate::{
-    CellId, ContentId, Manifest, MediaType, PhoneId, Playback, ReleaseVersion, ReplicaIndex, Role, Signed, Timestamp,
+    CellId, ChannelId, ContentId, Manifest, MediaType, PhoneId, Playback, ReleaseVersion, ReplicaIndex, Role, Signed,
+    Timestamp,
 };
 
 /// Implements `JsonSchema` for each type, with its literal schema.
@@ -26,6 +27,7 @@ macro_rules! define_schemas {
 
 define_schemas! {
     CellId => {"type": "integer", "minimum": 0},
+    ChannelId => {"type": "integer", "format": "uint64", "minimum": 0},
     ContentId => {"type": "integer", "minimum": 0},
     PhoneId => {"type": "integer", "format": "uint64", "minimum": 0},
     ReplicaIndex => {"type": "integer", "minimum": 0},

@@ -11,10 +11,10 @@ use xorcast_origin_core::{
     ShareVoter, Voter,
 };
 use xorcast_proto::timing::{ORIGIN_KEEPALIVE_INTERVAL, ORIGIN_TIMEOUT};
-use xorcast_proto::{ContentId, FetchId, OriginResponse, ReplicaIndex, Timestamp, to_bytes_per_second};
+use xorcast_proto::{ChannelId, ContentId, FetchId, OriginResponse, ReplicaIndex, Timestamp, to_bytes_per_second};
 
 use crate::context::{Context, SERVER_DELAY, to_seconds};
-use crate::downlinks::Downlinks;
+use crate::downlinks::{Downlinks, Route};
 use crate::message::{
     Mailbox, Message, OriginInput, Outbox, PhoneInput, ProcessInput, ReplicaMessage, ReplicaStatus, find_next_time,
 };
@@ -58,7 +58,7 @@ pub(crate) struct Origins<'a> {
     next_report_at: Timestamp,
     open_fills: BTreeMap<(u8, ConnectionId), OpenFill>,
     downlinks: Downlinks<(u8, ConnectionId), Transmission>,
-    /// Whether any phone has `link_mbit_s`. Otherwise no connection's window can fill.
+    /// Whether the workload has channels, or any phone has `link_mbit_s`. Otherwise no connection's window can fill.
     has_flow_control: bool,
     /// The bytes that have left their link, and that their origin has yet to learn of.
     flushes: VecDeque<((u8, ConnectionId), u64)>,
@@ -66,7 +66,12 @@ pub(crate) struct Origins<'a> {
 
 impl<'a> Origins<'a> {
     pub fn new(context: &'a Context<'a>, now: Timestamp) -> Self {
-        let scenario = &context.workload.scenario;
+        let (workload, scenario) = (context.workload, &context.workload.scenario);
+        let build_route = |phone: &xorcast_workload::Phone| Route {
+            link_bytes_per_second: phone.link_mbit_s.map_or(f64::INFINITY, to_bytes_per_second),
+            channel: phone.channel.filter(|_| workload.has_channels()),
+        };
+        let routes = workload.phones.iter().map(build_route).collect();
         let mut origins = Self {
             context,
             mailbox: Mailbox::default(),
@@ -79,8 +84,9 @@ impl<'a> Origins<'a> {
             fetch_contents: FxHashMap::default(),
             next_report_at: now,
             open_fills: BTreeMap::new(),
-            downlinks: Downlinks::new(),
-            has_flow_control: context.workload.phones.iter().any(|phone| phone.link_mbit_s.is_some()),
+            downlinks: Downlinks::new(routes, to_bytes_per_second(scenario.channel_mbit_s)),
+            has_flow_control: workload.has_channels()
+                || workload.phones.iter().any(|phone| phone.link_mbit_s.is_some()),
             flushes: VecDeque::new(),
         };
         origins.start_processes(now);
@@ -108,6 +114,16 @@ impl<'a> Origins<'a> {
         self.processes[usize::from(origin)] = None;
         let keys: Vec<_> = self.open_fills.keys().copied().filter(|&(other, _)| other == origin).collect();
         keys.into_iter().for_each(|key| self.finish_fill(now, ORIGIN_TIMEOUT, key));
+    }
+
+    /// Moves the phone with index `phone` to `channel`.
+    pub fn set_channel(&mut self, now: Timestamp, phone: usize, channel: ChannelId) {
+        self.downlinks.set_channel(now, phone, channel);
+    }
+
+    /// Sets the goodput of `channel`, or of all channels if it is `None`.
+    pub fn set_channel_rate(&mut self, now: Timestamp, channel: Option<ChannelId>, mbit_s: f64) {
+        self.downlinks.set_channel_rate(now, channel, to_bytes_per_second(mbit_s));
     }
 
     pub fn run_window(&mut self, window: &Range<Timestamp>, statuses: &[ReplicaStatus]) {
@@ -278,8 +294,8 @@ impl<'a> Origins<'a> {
             Some((now, ProcessInput::Origin { origin: key.0, response, transfer }))
         };
         // While the bytes of a response arrive, the phone's client adds keepalives.
-        let mbit_s = self.context.workload.phones[get_phone_index(key.1)].link_mbit_s.unwrap_or(f64::INFINITY);
-        let part_bytes = (to_bytes_per_second(mbit_s) * ORIGIN_KEEPALIVE_INTERVAL.as_secs_f64()).ceil() as u64;
+        let bytes_per_second = self.downlinks.estimate_rate(get_phone_index(key.1));
+        let part_bytes = (bytes_per_second * ORIGIN_KEEPALIVE_INTERVAL.as_secs_f64()).ceil() as u64;
         while byte_count > part_bytes {
             self.transmit_bytes(now, key, part_bytes, build_input(OriginResponse::Keepalive, part_bytes));
             byte_count -= part_bytes;
@@ -295,9 +311,9 @@ impl<'a> Origins<'a> {
         input: Option<(Timestamp, ProcessInput)>,
     ) {
         let (phone, transmission) = (get_phone_index(key.1), Transmission { byte_count, input });
-        match self.context.workload.phones[phone].link_mbit_s {
-            Some(mbit_s) => self.downlinks.push(now, phone, to_bytes_per_second(mbit_s), key, byte_count, transmission),
-            None => self.finish_transmission(now, key, transmission),
+        match self.downlinks.estimate_rate(phone).is_finite() {
+            true => self.downlinks.push(now, phone, key, byte_count, transmission),
+            false => self.finish_transmission(now, key, transmission),
         }
     }
 

@@ -243,7 +243,10 @@ impl<'a> Venue<'a> {
 
     fn apply_deferred_event(&mut self, kind: EventKind) {
         match kind {
-            EventKind::Move { phone, cell } => {
+            EventKind::Move { phone, cell, channel } => {
+                if let Some(channel) = channel.filter(|_| self.context.workload.has_channels()) {
+                    self.origins.set_channel(self.now, phone, channel);
+                }
                 let phone = self.context.workload.phones[phone].id;
                 let source = &mut self.cells[self.phone_cells[&phone].0 as usize];
                 if source.phones[&phone].get_radio_cell() != Some(cell) {
@@ -252,6 +255,7 @@ impl<'a> Venue<'a> {
                     self.phone_cells.insert(phone, cell);
                 }
             }
+            EventKind::ChannelRate { channel, mbit_s } => self.origins.set_channel_rate(self.now, channel, mbit_s),
             EventKind::OriginCrash { origin } => self.origins.crash_process(self.now, origin),
             EventKind::OriginRecover => self.origins.start_processes(self.now),
             _ => self.coordinator.handle_event(self.now, kind),

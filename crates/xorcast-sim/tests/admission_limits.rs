@@ -179,7 +179,7 @@ fn only_an_empty_cell_makes_the_origin_refuse_requests_for_movers() {
         let mut venue = Venue::new(2, 40.0, 2.0);
         venue.0.phones.truncate(if has_empty_cell { CELL_SIZE } else { 2 * CELL_SIZE });
         venue.add_requests(1.0, 0..20, |index| FIRST_PLACED_CLIP + index);
-        venue.add_event(2.0, EventKind::Move { phone: 0, cell: CellId(1) });
+        venue.add_event(2.0, EventKind::Move { phone: 0, cell: CellId(1), channel: None });
         venue.assert_accepted_counts([(1.0, expected)]);
     }
 }

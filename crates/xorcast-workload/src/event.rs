@@ -1,6 +1,6 @@
 //! The events of a match.
 
-use xorcast_proto::CellId;
+use xorcast_proto::{CellId, ChannelId};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Event {
@@ -42,9 +42,11 @@ pub enum EventKind {
     OptIn {
         phone: usize,
     },
+    /// `cell` can be the phone's current one. Without `channel`, the phone keeps its channel.
     Move {
         phone: usize,
         cell: CellId,
+        channel: Option<ChannelId>,
     },
     PhoneCrash {
         phone: usize,
@@ -79,6 +81,11 @@ pub enum EventKind {
     },
     BusRate {
         cell: Option<CellId>,
+        mbit_s: f64,
+    },
+    /// Other traffic leaves this goodput on `channel`, or on every channel if it is `None`.
+    ChannelRate {
+        channel: Option<ChannelId>,
         mbit_s: f64,
     },
     CoordinatorCrash {

@@ -141,7 +141,7 @@ fn add_phone_counts(view: &mut VenueView, workload: &Workload) {
             match event.kind {
                 EventKind::OptOut { phone } => phones[phone].is_sharing = false,
                 EventKind::OptIn { phone } => phones[phone].is_sharing = true,
-                EventKind::Move { phone, cell } => phones[phone].cell = Some(cell),
+                EventKind::Move { phone, cell, .. } => phones[phone].cell = Some(cell),
                 _ => {}
             }
             if let Some(phone) = event.kind.get_phone() {
@@ -226,5 +226,10 @@ fn describe_workload(workload: &Workload) -> Vec<Row> {
         ("Seed", scenario.seed.to_string()),
     ];
     let overrides = workload.overrides.iter().map(|text| ("Override", text.clone()));
-    rows.into_iter().chain(overrides).map(|(label, value)| Row::new(label, value, Indicator::None)).collect()
+    let channel = workload.has_channels().then(|| ("Each Wi-Fi channel", format_rate(scenario.channel_mbit_s)));
+    rows.into_iter()
+        .chain(channel)
+        .chain(overrides)
+        .map(|(label, value)| Row::new(label, value, Indicator::None))
+        .collect()
 }

@@ -30,6 +30,9 @@ macro_rules! define_scenario {
             /// Seeds clip content and radio loss.
             pub seed: u64,
             $(pub $key: $type,)*
+            /// Goodput of each Wi-Fi channel; 0 for no limit.
+            #[serde(default, skip_serializing_if = "is_zero")]
+            pub channel_mbit_s: f64,
             /// Defaults to `cell_count / 20`.
             pub tolerated_cell_outages: Option<u32>,
             pub coordinator_count: u8,
@@ -57,8 +60,12 @@ macro_rules! define_scenario {
         impl Scenario {
             /// Returns the parameters that the scenario states. The others are the reference venue's.
             pub(crate) fn build_parameters(&self) -> VenueParameters {
-                let tolerated_cell_outages = self.count_tolerated_outages();
-                VenueParameters { $($key: self.$key,)* tolerated_cell_outages, ..VenueParameters::reference(1) }
+                VenueParameters {
+                    $($key: self.$key,)*
+                    channel_mbit_s: self.channel_mbit_s,
+                    tolerated_cell_outages: self.count_tolerated_outages(),
+                    ..VenueParameters::reference(1)
+                }
             }
         }
     };
@@ -140,6 +147,7 @@ impl Scenario {
             ("bus_mbit_s", self.bus_mbit_s, 0.0, MAX_MBIT_S),
             ("bus_loss_burst_frames", self.bus_loss_burst_frames, 1.0, 1e6),
             ("origin_mbit_s", self.origin_mbit_s, 0.0, MAX_MBIT_S),
+            ("channel_mbit_s", self.channel_mbit_s, 0.0, MAX_MBIT_S),
             ("clip_mbit_s", self.clip_mbit_s, 0.001, MAX_MBIT_S),
             ("low_rendition_ratio", self.low_rendition_ratio, 0.0, 1.0),
             ("warm_up_s", self.warm_up_s, 0.0, 86_400.0),

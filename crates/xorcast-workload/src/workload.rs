@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use xorcast_proto::{CellId, Geometry, MAX_SOURCE_PIECES, PhoneId, Playback, Rendition, Scheme, VenueParameters};
+use xorcast_proto::{
+    CellId, ChannelId, Geometry, MAX_SOURCE_PIECES, PhoneId, Playback, Rendition, Scheme, VenueParameters,
+};
 
 use crate::error::{WorkloadError, check_range};
 use crate::{Event, EventKind, PhoneLabels, Scenario};
@@ -58,6 +60,10 @@ pub struct Phone {
     pub link_mbit_s: Option<f64>,
     /// Replaces the scenario's `control_rtt_ms`.
     pub link_rtt_ms: Option<f64>,
+    /// Wi-Fi channel at time 0; `None` for a phone on another network.
+    pub channel: Option<ChannelId>,
+    /// Whether the app can tell the library its channel. The channel limits the phone in either case.
+    pub reports_channel: bool,
 }
 
 impl Phone {
@@ -74,14 +80,18 @@ impl Workload {
         self.scale *= scale;
         self.scenario.bus_mbit_s /= scale as f64;
         self.scenario.origin_mbit_s /= scale as f64;
+        self.scenario.channel_mbit_s /= scale as f64;
         self.clips.iter_mut().for_each(|clip| clip.size_bytes = clip.size_bytes.div_ceil(scale));
         self.phones.iter_mut().for_each(|phone| phone.storage_bytes /= scale);
         let decode_rates = self.phones.iter_mut().map(|phone| &mut phone.decode_mb_s);
         decode_rates.chain([&mut self.scenario.decode_mb_s]).flatten().for_each(|mb_s| *mb_s /= scale as f64);
         self.phones.iter_mut().flat_map(|phone| &mut phone.link_mbit_s).for_each(|mbit_s| *mbit_s /= scale as f64);
         for event in &mut self.events {
-            if let EventKind::BusRate { mbit_s, .. } = &mut event.kind {
-                *mbit_s /= scale as f64;
+            match &mut event.kind {
+                // A venue without a radio does not get one.
+                EventKind::BusRate { mbit_s, .. } if self.scenario.bus_mbit_s == 0.0 => *mbit_s = 0.0,
+                EventKind::BusRate { mbit_s, .. } | EventKind::ChannelRate { mbit_s, .. } => *mbit_s /= scale as f64,
+                _ => {}
             }
         }
         let max_clip_bytes = self.choose_geometry().max_clip_bytes() as f64;
@@ -114,6 +124,11 @@ impl Workload {
     /// Returns the round trip between the servers and the phone with index `phone`.
     pub fn get_round_trip_s(&self, phone: usize) -> f64 {
         self.phones[phone].link_rtt_ms.unwrap_or(self.scenario.control_rtt_ms) / 1000.0
+    }
+
+    /// Returns whether channels limit the phones. Otherwise channels and `channel_rate` events have no effect.
+    pub fn has_channels(&self) -> bool {
+        self.scenario.channel_mbit_s > 0.0
     }
 
     /// Returns the earliest of 0, the warm-up's start, and the first event or publication. Uncapped placement ends by then.

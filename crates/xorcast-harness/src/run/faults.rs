@@ -22,7 +22,7 @@ pub async fn replay_radio_events(
     for event in workload.events.iter().filter(|event| is_radio_event(event.kind)) {
         clock.sleep_until(event.time_s).await;
         match event.kind {
-            Move { phone, cell } => radios.set_phone_cells(&[(workload.phones[phone].id, Some(cell))]).await?,
+            Move { phone, cell, .. } => radios.set_phone_cells(&[(workload.phones[phone].id, Some(cell))]).await?,
             PhoneLoss { phone, loss } => radios.set_phone_loss(workload.phones[phone].id, loss).await?,
             BusLoss { cell, loss } => radios.set_loss(cell, loss).await?,
             BusRate { cell, mbit_s } => radios.set_rate(cell, mbit_s).await?,

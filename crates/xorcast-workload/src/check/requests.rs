@@ -81,7 +81,7 @@ pub(super) fn check_requests<'a>(
             EventKind::Request { .. } | EventKind::Play { .. } => event_indexes.push(index),
             EventKind::Cancel { phone, clip } => end_times.entry((phone, Some(clip))).or_default().push(event.time_s),
             EventKind::PhoneCrash { phone } => end_times.entry((phone, None)).or_default().push(event.time_s),
-            EventKind::Move { phone, cell } => cells[phone].push(event.time_s, cell),
+            EventKind::Move { phone, cell, .. } => cells[phone].push(event.time_s, cell),
             _ => {}
         }
     }

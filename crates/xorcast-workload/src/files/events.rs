@@ -7,8 +7,8 @@ use rustc_hash::FxHashMap;
 use xorcast_csv::{CsvError, CsvReader, IdIndex, Row};
 use xorcast_proto::{CellId, PhoneId};
 
-use super::fields::{MAX_TIME_S, parse_cell, parse_in_range, parse_index};
-use crate::scenario::MAX_MBIT_S;
+use super::fields::{MAX_TIME_S, parse_cell, parse_channel, parse_in_range, parse_index};
+use crate::scenario::{LINK_MBIT_S_RANGE, MAX_MBIT_S};
 use crate::{Event, EventKind, ParsedPhoneId, PartitionDirection, ReplicaTarget, Scenario, Workload};
 
 pub(crate) const EVENT_COLUMNS: [&str; 6] = ["time_s", "event", "phone_id", "clip_id", "cell", "value"];
@@ -30,7 +30,7 @@ impl Event {
             Prefetch { clip, .. } => ("prefetch", Some(clip), None, None),
             OptOut { .. } => ("opt_out", None, None, None),
             OptIn { .. } => ("opt_in", None, None, None),
-            Move { cell, .. } => ("move", None, Some(cell), None),
+            Move { cell, channel, .. } => ("move", None, Some(cell), channel.map(|channel| channel.to_string())),
             PhoneCrash { .. } => ("phone_crash", None, None, None),
             PhoneRestart { .. } => ("phone_restart", None, None, None),
             PhonePause { .. } => ("phone_pause", None, None, None),
@@ -41,6 +41,7 @@ impl Event {
             Republish { clip } => ("republish", Some(clip), None, None),
             BusLoss { cell, loss } => ("bus_loss", None, cell, Some(loss.to_string())),
             BusRate { cell, mbit_s } => ("bus_rate", None, cell, Some(mbit_s.to_string())),
+            ChannelRate { mbit_s, .. } => ("channel_rate", None, None, Some(mbit_s.to_string())),
             CoordinatorCrash { target } => ("coordinator_crash", None, None, format_target(target)),
             CoordinatorPause { target } => ("coordinator_pause", None, None, format_target(target)),
             CoordinatorRecover { is_wiped } => ("coordinator_recover", None, None, is_wiped.then(|| "wipe".to_owned())),
@@ -61,7 +62,10 @@ impl Event {
             Some(name.to_owned()),
             self.kind.get_phone().map(|phone| workload.phone_labels.get_label(workload.phones[phone].id).to_string()),
             clip.map(|clip| workload.clips[clip].id.clone()),
-            cell.map(|cell| cell.to_string()),
+            match self.kind {
+                ChannelRate { channel, .. } => channel.map(|channel| channel.to_string()),
+                _ => cell.map(|cell| cell.to_string()),
+            },
             value,
         ]
         .map(Option::unwrap_or_default)
@@ -135,7 +139,11 @@ impl EventParser<'_> {
             "prefetch" => Prefetch { phone: parse_phone()?, clip: parse_clip()? },
             "opt_out" => OptOut { phone: parse_phone()? },
             "opt_in" => OptIn { phone: parse_phone()? },
-            "move" => Move { phone: parse_phone()?, cell: CellId(parse_index(row, "cell", self.scenario.cell_count)?) },
+            "move" => Move {
+                phone: parse_phone()?,
+                cell: CellId(parse_index(row, "cell", self.scenario.cell_count)?),
+                channel: parse_channel(row, "value")?,
+            },
             "phone_crash" => PhoneCrash { phone: parse_phone()? },
             "phone_restart" => PhoneRestart { phone: parse_phone()? },
             "phone_pause" => PhonePause { phone: parse_phone()? },
@@ -146,6 +154,10 @@ impl EventParser<'_> {
             "republish" => Republish { clip: parse_clip()? },
             "bus_loss" => BusLoss { cell: parse_cells()?, loss: parse_share()? },
             "bus_rate" => BusRate { cell: parse_cells()?, mbit_s: parse_in_range(row, "value", 0.0, MAX_MBIT_S)? },
+            "channel_rate" => ChannelRate {
+                channel: parse_channel(row, "cell")?,
+                mbit_s: parse_in_range(row, "value", LINK_MBIT_S_RANGE.0, LINK_MBIT_S_RANGE.1)?,
+            },
             "coordinator_crash" => CoordinatorCrash { target: parse_target()? },
             "coordinator_pause" => CoordinatorPause { target: parse_target()? },
             "coordinator_recover" if value.is_empty() => CoordinatorRecover { is_wiped: false },

@@ -1,7 +1,7 @@
 //! The fields that several workload files have.
 
 use xorcast_csv::{CsvError, Row};
-use xorcast_proto::CellId;
+use xorcast_proto::{CellId, ChannelId};
 
 use crate::Scenario;
 use crate::error::check_range;
@@ -27,4 +27,9 @@ pub(crate) fn parse_index(row: &Row, column: &str, count: u32) -> Result<u32, Cs
 /// Parses a cell of `scenario`, or an empty field.
 pub(crate) fn parse_cell(row: &Row, column: &str, scenario: &Scenario) -> Result<Option<CellId>, CsvError> {
     (!row.get_text(column).is_empty()).then(|| parse_index(row, column, scenario.cell_count).map(CellId)).transpose()
+}
+
+/// Parses a channel, or an empty field.
+pub(crate) fn parse_channel(row: &Row, column: &str) -> Result<Option<ChannelId>, CsvError> {
+    (!row.get_text(column).is_empty()).then(|| row.parse_field(column).map(ChannelId)).transpose()
 }

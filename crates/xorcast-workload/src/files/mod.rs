@@ -11,7 +11,7 @@ use xorcast_csv::{CsvError, CsvReader, IdIndex, Row, normalize_id};
 use xorcast_proto::CellId;
 
 use self::events::{EVENT_COLUMNS, EventParser};
-use self::fields::{MAX_TIME_S, parse_cell, parse_in_range, parse_index, parse_optional};
+use self::fields::{MAX_TIME_S, parse_cell, parse_channel, parse_in_range, parse_index, parse_optional};
 use crate::error::WorkloadError;
 use crate::process_state::ProcessState;
 use crate::scenario::{DECODE_MB_S_RANGE, LINK_MBIT_S_RANGE, LINK_RTT_MS_RANGE};
@@ -21,7 +21,7 @@ const CLIP_COLUMNS: [&str; 4] = ["clip_id", "size_bytes", "forecast_weight", "pu
 const CELL_FORECAST_FILE: &str = "cell_forecasts.csv";
 const CELL_FORECAST_COLUMNS: [&str; 3] = ["cell", "clip_id", "forecast_weight"];
 const PHONE_COLUMNS: [&str; 6] = ["phone_id", "ticket_cell", "storage_bytes", "fill_fraction", "cell", "sharing"];
-const OPTIONAL_PHONE_COLUMNS: [&str; 3] = ["decode_mb_s", "link_mbit_s", "link_rtt_ms"];
+const OPTIONAL_PHONE_COLUMNS: [&str; 5] = ["decode_mb_s", "link_mbit_s", "link_rtt_ms", "channel", "reports_channel"];
 
 impl Workload {
     /// Reads and validates `directory`, applies `overrides` (each `KEY=VALUE`), and divides sizes and rates by `scale`.
@@ -117,7 +117,6 @@ impl Workload {
         if !self.cell_forecasts.is_empty() || path.exists() {
             write_table(&path, &CELL_FORECAST_COLUMNS, self.cell_forecasts.iter())?;
         }
-        let list_optional_fields = |phone: &Phone| [phone.decode_mb_s, phone.link_mbit_s, phone.link_rtt_ms];
         let is_used = |&index: &usize| self.phones.iter().any(|phone| list_optional_fields(phone)[index].is_some());
         let used_indexes: Vec<_> = (0..OPTIONAL_PHONE_COLUMNS.len()).filter(is_used).collect();
         let phones = self.phones.iter().map(|phone| {
@@ -130,7 +129,7 @@ impl Workload {
                 fill_fraction,
                 cell,
                 is_sharing,
-                Vec::from_iter(used_indexes.iter().map(|&index| list_optional_fields(phone)[index])),
+                Vec::from_iter(used_indexes.iter().map(|&index| list_optional_fields(phone)[index].take())),
             )
         });
         let used_columns = used_indexes.iter().map(|&index| OPTIONAL_PHONE_COLUMNS[index]);
@@ -142,6 +141,14 @@ impl Workload {
             self.events.iter().map(|event| event.format_row(self)),
         )
     }
+}
+
+/// Returns the fields of [`OPTIONAL_PHONE_COLUMNS`] that differ from their defaults.
+fn list_optional_fields(phone: &Phone) -> [Option<String>; OPTIONAL_PHONE_COLUMNS.len()] {
+    let [decode_mb_s, link_mbit_s, link_rtt_ms] = [phone.decode_mb_s, phone.link_mbit_s, phone.link_rtt_ms]
+        .map(|number| number.map(|number| format!("{number:?}")));
+    let channel = phone.channel.map(|channel| channel.to_string());
+    [decode_mb_s, link_mbit_s, link_rtt_ms, channel, (!phone.reports_channel).then(|| false.to_string())]
 }
 
 /// Logs a warning for each column that is in neither list.
@@ -203,5 +210,7 @@ fn parse_phone(row: &Row, scenario: &Scenario) -> Result<Phone, CsvError> {
         decode_mb_s: parse_optional(row, "decode_mb_s", DECODE_MB_S_RANGE)?,
         link_mbit_s: parse_optional(row, "link_mbit_s", LINK_MBIT_S_RANGE)?,
         link_rtt_ms: parse_optional(row, "link_rtt_ms", LINK_RTT_MS_RANGE)?,
+        channel: parse_channel(row, "channel")?,
+        reports_channel: row.get_text("reports_channel").is_empty() || row.parse_field("reports_channel")?,
     })
 }

@@ -224,7 +224,7 @@ impl Generator<'_> {
             );
             let past_events = self.workload.events.iter().filter(|event| event.time_s <= period.start);
             for event in past_events {
-                if let Move { phone, cell } = event.kind {
+                if let Move { phone, cell, .. } = event.kind {
                     phone_cells[phone] = Some(cell);
                 }
             }

@@ -4,6 +4,7 @@
 //! Clip IDs and their order are independent of the true popularity, and phone IDs of the seat.
 
 mod audiences;
+mod channels;
 mod faults;
 mod links;
 mod moves;
@@ -105,6 +106,7 @@ pub fn generate_workload(options: &GeneratorOptions) -> Result<Workload, Workloa
         Generator::add_seeks,
         Generator::add_links,
         Generator::add_suspensions,
+        Generator::add_channels,
     ] {
         generator.rng = seeds.fork();
         run_stage(&mut generator);
@@ -139,6 +141,7 @@ fn build_scenario(options: &GeneratorOptions) -> Scenario {
         bus_loss: options.bus_loss,
         bus_loss_burst_frames: options.bus_loss_burst_frames,
         origin_mbit_s: options.origin_mbit_s.unwrap_or(origin_mbit_s),
+        channel_mbit_s: if options.channel_size > 0 { options.channel_mbit_s } else { 0.0 },
         control_rtt_ms: options.control_rtt_ms,
         forecast_request_share: reference.forecast_request_share,
         forecast_burst_s: options.burst_s,
@@ -269,6 +272,8 @@ impl Generator<'_> {
                 decode_mb_s: None,
                 link_mbit_s: None,
                 link_rtt_ms: None,
+                channel: None,
+                reports_channel: true,
             };
             self.workload.phones.push(phone);
             let is_sharing = self.draw_consent(phone.is_sharing, refusal_share);

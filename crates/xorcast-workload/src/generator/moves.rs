@@ -21,7 +21,7 @@ impl Generator<'_> {
         for (index, time_s, cell) in moves {
             if cell != self.attendees[index].cell.get_value(time_s) {
                 self.attendees[index].cell.push(time_s, cell);
-                self.add_event(time_s, EventKind::Move { phone: self.attendees[index].phone, cell });
+                self.add_event(time_s, EventKind::Move { phone: self.attendees[index].phone, cell, channel: None });
             }
         }
     }

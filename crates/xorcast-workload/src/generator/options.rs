@@ -208,6 +208,27 @@ pub struct GeneratorOptions {
     /// Round trip of the slow links
     #[arg(long, help_heading = "Links")]
     pub slow_link_rtt_ms: f64,
+    /// Ticketed phones on each Wi-Fi channel, in the order of their cells; 0 for no channels
+    #[arg(long, help_heading = "Channels")]
+    pub channel_size: u32,
+    /// Goodput of each channel
+    #[arg(long, help_heading = "Channels")]
+    pub channel_mbit_s: f64,
+    /// Share of phones that are on no channel
+    #[arg(long, help_heading = "Channels")]
+    pub cellular_share: f64,
+    /// Share of phones whose app cannot tell its channel
+    #[arg(long, help_heading = "Channels")]
+    pub unknown_channel_share: f64,
+    /// Share of phones that roam to a neighboring channel during the burst, and stay in their cell
+    #[arg(long, help_heading = "Channels")]
+    pub roaming_share: f64,
+    /// Share of channels that other traffic slows to --contended-mbit-s, from a random time in the first half of the burst
+    #[arg(long, help_heading = "Channels")]
+    pub contended_share: f64,
+    /// Goodput of the contended channels
+    #[arg(long, help_heading = "Channels")]
+    pub contended_mbit_s: f64,
     /// Share of phones that transmit wrong payloads
     #[arg(long, help_heading = "Faults")]
     pub malicious_share: f64,
@@ -319,6 +340,12 @@ impl GeneratorOptions {
             ("--slow-link-share", self.slow_link_share, 0.0, 1.0),
             ("--slow-link-mbit-s", self.slow_link_mbit_s, LINK_MBIT_S_RANGE.0, LINK_MBIT_S_RANGE.1),
             ("--slow-link-rtt-ms", self.slow_link_rtt_ms, LINK_RTT_MS_RANGE.0, LINK_RTT_MS_RANGE.1),
+            ("--channel-mbit-s", self.channel_mbit_s, LINK_MBIT_S_RANGE.0, LINK_MBIT_S_RANGE.1),
+            ("--cellular-share", self.cellular_share, 0.0, 1.0),
+            ("--unknown-channel-share", self.unknown_channel_share, 0.0, 1.0),
+            ("--roaming-share", self.roaming_share, 0.0, 1.0),
+            ("--contended-share", self.contended_share, 0.0, 1.0),
+            ("--contended-mbit-s", self.contended_mbit_s, LINK_MBIT_S_RANGE.0, LINK_MBIT_S_RANGE.1),
             ("--mass-move-share", self.mass_move_share, 0.0, 1.0),
             ("--mass-move-cells", self.mass_move_cell_count.into(), 1.0, 4096.0),
             ("--lossy-share", self.lossy_share, 0.0, 1.0),

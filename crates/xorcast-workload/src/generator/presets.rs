@@ -23,6 +23,8 @@ pub enum Preset {
     Mixed,
     /// Reference with clips of 10 to 120 s; each fan plays up to 4 of them, for 1 s up to their end
     Feed,
+    /// Reference without a radio: 200 phones per channel of 100 Mbit/s, 20% roaming, 5% on no channel, low renditions of 1/8
+    Wifi,
     /// Reference with 3 times the demand
     Overload,
     /// Reference with 40% of the requests for one unplaced clip
@@ -115,6 +117,13 @@ impl GeneratorOptions {
         slow_link_share: 0.0,
         slow_link_mbit_s: 0.5,
         slow_link_rtt_ms: 1000.0,
+        channel_size: 0,
+        channel_mbit_s: 100.0,
+        cellular_share: 0.0,
+        unknown_channel_share: 0.0,
+        roaming_share: 0.0,
+        contended_share: 0.0,
+        contended_mbit_s: 50.0,
         malicious_share: 0.0,
         corrupt_share: 0.0,
         mass_move_share: 0.6,
@@ -192,6 +201,14 @@ impl GeneratorOptions {
                 ..[Preset::Realistic, Preset::Uneven, Preset::Churn].into_iter().fold(self, Self::apply_preset)
             },
             Preset::Feed => Self { min_clip_mb: 25.0, max_clip_mb: 300.0, feed_tap_count: 4, play_share: 1.0, ..self },
+            Preset::Wifi => Self {
+                bus_mbit_s: 0.0,
+                channel_size: 200,
+                cellular_share: 0.05,
+                roaming_share: 0.2,
+                low_rendition_ratio: 0.125,
+                ..self
+            },
             Preset::Overload => Self { demand: 3.0, ..self },
             Preset::Unplaced => Self { unplaced_share: 0.4, ..self },
             Preset::Malicious => Self { malicious_share: 0.02, corrupt_share: 0.05, ..self },
