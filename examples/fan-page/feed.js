@@ -1,6 +1,7 @@
 // A video feed on a phone's gateway. The app allows this page's origin, and opens it with #gateway=GATEWAY_URL.
 
-import { playClip, sendHint } from "./player.js";
+import { playClip, sendHint, stopClip } from "./player.js";
+import { followStatus } from "./status.js";
 
 /**
  * @typedef {object} CatalogClip
@@ -15,12 +16,17 @@ import { playClip, sendHint } from "./player.js";
 /** @typedef {{element: HTMLButtonElement, clip: CatalogClip, isNew: boolean}} Card */
 
 const RETRY_DELAY_MS = 2000;
+const REMOVAL_NOTICE_MS = 8000;
 const HLS_TYPE = "application/vnd.apple.mpegurl";
 
 const gatewayUrl = new URLSearchParams(location.hash.slice(1)).get("gateway") ?? "";
-const [feed, feedStatus, nextButton, showNewButton] = ["feed", "feed-status", "next", "show-new"].map(
-  (id) => /** @type {HTMLElement} */ (document.getElementById(id)),
-);
+const [feed, feedStatus, nextButton, showNewButton, removalNotice] = [
+  "feed",
+  "feed-status",
+  "next",
+  "show-new",
+  "removal",
+].map((id) => /** @type {HTMLElement} */ (document.getElementById(id)));
 /** @type {Map<string, Card>} By clip ID. A card keeps its element, and with it the focus and the scroll position. */
 const cards = new Map();
 /** @type {Card | undefined} */
@@ -28,6 +34,7 @@ let currentCard;
 // The clips of the first synchronized listing are not marked as new.
 let hasFirstListing = false;
 let prefetchedIndex = -1;
+let removalTimer = 0;
 
 /**
  * @param {number} durationS
@@ -143,6 +150,28 @@ function describeCard(clip) {
 }
 
 /**
+ * A clip that is taken down or has expired stops playing, although the gateway would finish its play.
+ * @param {Card[]} removedCards
+ * @returns {void}
+ */
+function removeCards(removedCards) {
+  for (const card of removedCards) {
+    cards.delete(card.clip.clip_id);
+    card.element.remove();
+    if (card === currentCard) {
+      stopClip("This clip has been taken down.");
+    }
+  }
+  const clips = removedCards.filter((card) => card !== currentCard).map((card) => card.clip);
+  if (clips.length > 0 && hasFirstListing) {
+    const subject = clips.length > 1 ? `${clips.length} clips have` : `“${clips[0].title ?? clips[0].clip_id}” has`;
+    removalNotice.textContent = `${subject} been taken down.`;
+    clearTimeout(removalTimer);
+    removalTimer = setTimeout(() => removalNotice.replaceChildren(), REMOVAL_NOTICE_MS);
+  }
+}
+
+/**
  * A new clip goes to the top. Any other keeps its position, also when it is replaced.
  * @returns {Promise<void>}
  */
@@ -151,12 +180,7 @@ async function renderFeed() {
   const listing = await (await fetch(`${gatewayUrl}/catalog`)).json();
   const clips = listing.clips.filter((clip) => clip.media_type.startsWith("video/") || clip.media_type === HLS_TYPE);
   const clipIds = new Set(clips.map((clip) => clip.clip_id));
-  for (const [clipId, card] of cards) {
-    if (!clipIds.has(clipId)) {
-      cards.delete(clipId);
-      card.element.remove();
-    }
-  }
+  removeCards([...cards.values()].filter((card) => !clipIds.has(card.clip.clip_id)));
   for (const clip of clips.sort((left, right) => left.publication_index - right.publication_index)) {
     const { element } = updateCard(clip);
     if (!element.isConnected) {
@@ -215,6 +239,7 @@ feed.addEventListener("scroll", () => {
 });
 if (gatewayUrl) {
   followCatalog();
+  followStatus(gatewayUrl);
 } else {
   feedStatus.textContent = "Open this page from the app. Its URL needs #gateway=GATEWAY_URL.";
 }

@@ -270,6 +270,18 @@ export async function playClip(gatewayUrl, clip) {
   }
 }
 
+/**
+ * Ends the current play, and shows `message` in its place.
+ * @param {string} message
+ * @returns {void}
+ */
+export function stopClip(message) {
+  currentPlayback.abort();
+  video.removeAttribute("poster");
+  clearVideo();
+  showStatus(message, true);
+}
+
 /** @returns {void} */
 function clearVideo() {
   video.removeAttribute("src");

@@ -93,6 +93,11 @@ impl Phone {
         result.map_err(|error| PhoneError::InvalidOptions { detail: error.to_string() })
     }
 
+    /// Lets any holder of the gateway's secret, such as the app's web view, change the consent. Off at each start.
+    pub fn allow_web_consent(&self) -> Result<(), PhoneError> {
+        self.call_phone(|phone| phone.allow_web_consent())
+    }
+
     /// Lets the phone download its assignment. Off at each start.
     pub fn set_fill_allowed(&self, is_allowed: bool) -> Result<(), PhoneError> {
         self.call_phone(|phone| phone.set_fill_allowed(is_allowed))

@@ -15,9 +15,10 @@ use xorcast_phone::Phone;
 
 const DOCUMENT: &str = include_str!("../../../examples/fan-page/index.html");
 /// Each file's path, media type and content.
-const ASSETS: [(&str, &str, &str); 3] = [
+const ASSETS: [(&str, &str, &str); 4] = [
     ("/feed.js", "text/javascript", include_str!("../../../examples/fan-page/feed.js")),
     ("/player.js", "text/javascript", include_str!("../../../examples/fan-page/player.js")),
+    ("/status.js", "text/javascript", include_str!("../../../examples/fan-page/status.js")),
     ("/style.css", "text/css", include_str!("../../../examples/fan-page/style.css")),
 ];
 
@@ -43,6 +44,7 @@ impl FanPage {
 
     fn serve(phone: &Phone, origin: &str, listener: impl Listener<Addr: ClientAddress>) -> Result<Self> {
         phone.allow_web_origin(origin)?;
+        phone.allow_web_consent();
         let mut router = Router::new().route("/", get(Html(DOCUMENT)));
         for (path, media_type, content) in ASSETS {
             router = router.route(path, get(([(CONTENT_TYPE, media_type)], content)));

@@ -91,6 +91,11 @@ impl Phone {
         self.driver.gateway.allow_origin(origin)
     }
 
+    /// Lets any holder of the gateway's secret, such as the app's web view, change the consent until the phone stops.
+    pub fn allow_web_consent(&self) {
+        self.driver.gateway.allow_consent_changes();
+    }
+
     /// Lets the phone store its assignment, for example while it charges on Wi-Fi. During a live match, the pieces
     /// come over the radio if the phone has a link. Off at each start.
     pub fn set_fill_allowed(&self, is_allowed: bool) {
@@ -112,12 +117,7 @@ impl Phone {
     /// Takes effect at once. The future completes when the consent is on disk and, after an opt-out, when the
     /// operating system holds no frame of the phone. Dropping it does not cancel the write.
     pub fn set_consent(&self, has_consent: bool) -> impl Future<Output = io::Result<()>> + use<> {
-        let save = self.driver.change_settings(has_consent, move |settings| settings.has_consent = has_consent);
-        let drain = (!has_consent).then(|| self.driver.wait_until_radio_drained());
-        async {
-            futures_util::future::OptionFuture::from(drain).await;
-            save.await
-        }
+        crate::gateway::ClipSource::set_consent(&self.driver, has_consent)
     }
 
     /// Changes when a deletion of the data directory has withdrawn the consent.

@@ -133,6 +133,9 @@ pub struct ListingSummary {
     /// During a match, a phone fetches only the posters that its app asks for.
     #[n(2)]
     pub is_live: bool,
+    /// New requests are refused as [`crate::RefusalReason::Closed`].
+    #[cbor(n(3), default)]
+    pub is_closed: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

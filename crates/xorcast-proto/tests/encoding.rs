@@ -134,8 +134,11 @@ fn fill_and_catalog_messages_match_their_vectors() {
     assert_encoding(CoordinatorMessage::Fill(FillCommand::Poll(CONTENT)), "820e 81 8200 81 05");
     assert_encoding(PhoneMessage::Catalog(CatalogRequest::Poster(HASH)), "820f 81 8201 81 5820H");
     let revision = ListingRevision { next_content: CONTENT, write_revision: 2 };
-    let summary = CatalogMessage::Summary(ListingSummary { revision, digest: [1; 8], is_live: true });
-    assert_encoding(CoordinatorMessage::Catalog(Box::new(summary)), "820f 81 8200 81 83 820205 480101010101010101 f5");
+    let summary = CatalogMessage::Summary(ListingSummary { revision, digest: [1; 8], is_live: true, is_closed: false });
+    assert_encoding(
+        CoordinatorMessage::Catalog(Box::new(summary)),
+        "820f 81 8200 81 84 820205 480101010101010101 f5 f4",
+    );
     let request = CatalogRequest::KnownClipId { query_id: 7, clip_id_hash: HASH };
     assert_encoding(PhoneMessage::Catalog(request), "820f 81 8203 82 07 5820H");
     let answer = CatalogMessage::KnownClipId { query_id: 7, is_known: true };

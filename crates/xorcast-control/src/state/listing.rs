@@ -69,6 +69,7 @@ impl VenueState {
             revision: self.get_listing_revision(),
             digest: listing.compute_digest(),
             is_live: self.is_match_in_progress(),
+            is_closed: self.phase == crate::Phase::Closed,
         };
         CatalogSnapshot {
             summary,

@@ -117,6 +117,11 @@ impl Catalog {
         }
     }
 
+    /// Returns whether the phase was `closed` at the latest announcement that the phone has received.
+    pub(crate) fn is_venue_closed(&self) -> bool {
+        self.0.state.borrow().summary.is_some_and(|summary| summary.is_closed)
+    }
+
     async fn follow_phase(&self, set_live: impl Fn(bool)) {
         let (mut state, mut is_live) = (self.0.state.subscribe(), true);
         while state.wait_for(|state| state.summary.is_some_and(|summary| summary.is_live != is_live)).await.is_ok() {

@@ -379,4 +379,19 @@ impl ClipSource for Arc<Driver> {
     fn get_catalog(&self) -> Option<&crate::Catalog> {
         Some(&self.catalog)
     }
+
+    fn get_sharing_state(&self) -> crate::gateway::SharingState {
+        let Status { has_consent, is_sharing, .. } = *self.status.borrow();
+        let uploaded_bytes = self.update_delivery(|delivery, _, _| delivery.get_uploaded_bytes());
+        crate::gateway::SharingState { has_consent, is_sharing, uploaded_bytes }
+    }
+
+    fn set_consent(&self, has_consent: bool) -> futures_util::future::BoxFuture<'static, std::io::Result<()>> {
+        let save = self.change_settings(has_consent, move |settings| settings.has_consent = has_consent);
+        let drain = (!has_consent).then(|| self.wait_until_radio_drained());
+        Box::pin(async {
+            futures_util::future::OptionFuture::from(drain).await;
+            save.await
+        })
+    }
 }

@@ -8,9 +8,10 @@
 //! | `/streams/{id}` | The events of a new request, which pins its version until the client disconnects. |
 //! | `POST /prefetch/{id}`; `POST` to a version with `?position_s=` | A prefetch; the report of a seek. |
 //! | `/catalog`, `/catalog/events`, `/posters/{id}` | The listing, its changes, and a clip's poster. |
+//! | `/status`, `POST /consent` | The sharing state and the venue's closure; a change of the consent, if the app allows it. |
 //!
-//! Headers go out at acceptance, and bytes as they are verified. No method changes consent. The base URL's path is a
-//! secret, which can instead be sent as a bearer token. A web page also needs an allowed origin.
+//! Headers go out at acceptance, and bytes as they are verified. The base URL's path is a secret,
+//! which can instead be sent as a bearer token. A web page also needs an allowed origin.
 
 mod access;
 mod body;
@@ -23,6 +24,7 @@ mod pins;
 mod response;
 mod router;
 mod source;
+mod status;
 mod streams;
 mod transport_stream;
 mod versions;
@@ -52,6 +54,7 @@ use self::response::{HttpError, Response};
 use self::router::Router;
 pub use self::source::ClipSource;
 use self::source::RouteContext;
+pub use self::status::SharingState;
 pub use self::streams::MAX_PAGE_STREAMS;
 use crate::request::VersionData;
 pub use crate::request::{Registry, RequestControl, RequestPublisher};
@@ -65,6 +68,7 @@ const MAX_BUFFER_BYTES: usize = 64 << 10;
 pub struct Gateway {
     secret: Secret,
     allowed_origins: AllowedOrigins,
+    can_change_consent: AtomicBool,
     registry: Arc<Registry>,
     pins: Arc<Pins>,
     listener_probes: Notify,
@@ -84,6 +88,7 @@ impl Gateway {
             registry: Arc::new(Registry::new(format!("http://{}/{}", listener.address, secret.as_str()))),
             secret,
             allowed_origins: AllowedOrigins::default(),
+            can_change_consent: AtomicBool::new(false),
             pins: Arc::new(Pins::new(geometry)),
             listener_probes: Notify::new(),
         };
@@ -119,6 +124,10 @@ impl Gateway {
 
     pub fn allow_origin(&self, origin: &str) -> Result<(), InvalidOrigin> {
         self.allowed_origins.insert_origin(origin)
+    }
+
+    pub fn allow_consent_changes(&self) {
+        self.can_change_consent.store(true, Ordering::Relaxed);
     }
 
     /// Tests the listening socket in the background, because a player is about to connect.
@@ -177,7 +186,7 @@ impl Gateway {
             _ if request.method == Method::OPTIONS && origin.is_some() => Ok(build_preflight_response()),
             Ok(path) => {
                 is_authorized.store(true, Ordering::Relaxed);
-                router.route_request(&request, path).await
+                router.route_request(&request, path, self.can_change_consent.load(Ordering::Relaxed)).await
             }
             Err(error) => Err(error),
         };

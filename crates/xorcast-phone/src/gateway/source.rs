@@ -1,14 +1,17 @@
 //! The gateway's requests to the phone.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::{Arc, Weak};
 
+use futures_util::future::BoxFuture;
 use hyper::Method;
 use hyper::http::request::Parts;
 use parking_lot::Mutex;
 
 use super::body::VersionReader;
 use super::pins::{Pin, Pins};
+use super::status::SharingState;
 use crate::request::{Registry, RequestHandle, VersionData};
 use crate::{Catalog, ClipRequest, ClipVersion, RefusalReason, RequestError};
 
@@ -25,6 +28,15 @@ pub trait ClipSource: Send + Sync + 'static {
 
     fn get_catalog(&self) -> Option<&Catalog> {
         None
+    }
+
+    fn get_sharing_state(&self) -> SharingState {
+        SharingState::default()
+    }
+
+    /// See [`crate::Phone::set_consent`].
+    fn set_consent(&self, _has_consent: bool) -> BoxFuture<'static, io::Result<()>> {
+        Box::pin(async { Err(io::ErrorKind::Unsupported.into()) })
     }
 }
 

@@ -55,6 +55,9 @@ pub struct Arguments {
     /// Let the web pages of this origin use the gateway, such as http://127.0.0.1:8000. Repeatable.
     #[arg(long, value_name = "ORIGIN", value_parser = xorcast_phone::gateway::parse_origin)]
     allow_web_origin: Vec<String>,
+    /// Let the gateway's clients change the consent, as the example page's sharing switch does.
+    #[arg(long)]
+    allow_web_consent: bool,
     /// Run without a radio; the origin serves all requests.
     #[arg(long, conflicts_with = "multicast_group")]
     no_radio: bool,
@@ -135,6 +138,9 @@ async fn run_phone(arguments: &Arguments) -> anyhow::Result<()> {
     let phone = Phone::start(options).await?;
     phone.set_fill_allowed(true);
     arguments.allow_web_origin.iter().try_for_each(|origin| phone.allow_web_origin(origin))?;
+    if arguments.allow_web_consent {
+        phone.allow_web_consent();
+    }
     if let Some(has_consent) = arguments.consent.filter(|&has_consent| has_consent != phone.get_status().has_consent) {
         phone.set_consent(has_consent).await.context("cannot save the consent")?;
     }

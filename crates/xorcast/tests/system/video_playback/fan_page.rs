@@ -187,6 +187,49 @@ async fn page_explains_each_failure_and_recovers_by_itself() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn page_changes_the_consent_and_shows_takedowns_and_a_closed_venue() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let (cluster, phone) = start_origin_venue(200.0).await?;
+    let directory = cluster.get_directory();
+    for (seed, name) in ["goal", "save", "foul"].into_iter().enumerate() {
+        encode_video(directory, &format!("clips/{name}.mp4"), seed, 100_000, 8, "").await?;
+    }
+    run_program(directory, XORCAST, "clip publish clips --no-generate").await?;
+    run_program(directory, XORCAST, "clip update save --title <i>Save</i>").await?;
+    let post_consent = async |query: &str| {
+        let url = format!("{}/consent?{query}", phone.get_gateway_url());
+        anyhow::Ok(xorcast_net::build_loopback_client().post(url).send().await?.status())
+    };
+    assert_eq!(post_consent("has_consent=true").await?, 403);
+    let page = FanPage::start(&phone).await?;
+    assert_eq!(post_consent("has_consent=yes").await?, 400);
+    let browser = open_page(&page).await?;
+    browser.wait_for_texts(&["<i>Save</i>", "Off · 0 kB uploaded"]).await?;
+    for (has_consent, expected_text) in [(true, "On · 0 kB"), (false, "Off · 0 kB")] {
+        browser.tap_element("#sharing-switch").await?;
+        browser.wait_for_texts(&[expected_text]).await?;
+        assert_eq!(phone.get_status().has_consent, has_consent);
+    }
+    phone.set_consent(true).await?;
+    wait_for_condition(&browser, "document.getElementById('sharing-switch').checked").await?;
+
+    play_clip(&browser, "goal").await?;
+    // The notice disappears by itself, so the page keeps its text for the test.
+    let record_notice = "new MutationObserver(([change]) => window.notice ??= change.addedNodes[0].data)\
+        .observe(document.getElementById('removal'), { childList: true })";
+    browser.evaluate_expression(record_notice).await?;
+    run_program(directory, XORCAST, "clip take-down goal save").await?;
+    browser.wait_for_texts(&["goal", "This clip has been taken down.", "foul"]).await?;
+    assert_eq!(browser.evaluate_expression(&format!("{VIDEO}.hasAttribute('src')")).await?, false);
+    wait_for_condition(&browser, "window.notice == '“<i>Save</i>” has been taken down.'").await?;
+
+    run_program(directory, XORCAST, "phase closed").await?;
+    browser.wait_for_texts(&["The stadium is closed."]).await?;
+    run_program(directory, XORCAST, "phase live").await?;
+    wait_for_condition(&browser, "document.getElementById('closed').hidden").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn next_button_plays_each_container_to_its_end() -> Result<()> {
     let _permit = acquire_cluster_permit().await;
     let (cluster, phone) = start_origin_venue(200.0).await?;
