@@ -178,9 +178,12 @@ pub struct GeneratorOptions {
     /// Each ticket cell's suspended share differs from the mean by up to this much
     #[arg(long, help_heading = "Phones")]
     pub suspended_spread: f64,
-    /// At time 0, those apps have been suspended for 20% to 100% of this time, or of a shorter --first-half-s
+    /// At time 0, those apps have been suspended for at most this time, or a shorter --first-half-s
     #[arg(long, help_heading = "Phones")]
     pub suspension_s: f64,
+    /// The shortest of those suspensions, as a share of the longest; with 1, all of them start at once
+    #[arg(long, help_heading = "Phones")]
+    pub min_suspension_share: f64,
     /// Time from a request until its app is suspended again
     #[arg(long, help_heading = "Phones")]
     pub foreground_s: f64,
@@ -330,6 +333,7 @@ impl GeneratorOptions {
             ("--slow-decoder-share", self.slow_decoder_share, 0.0, 1.0),
             ("--slow-decode-mb-s", self.slow_decode_mb_s, DECODE_MB_S_RANGE.0, DECODE_MB_S_RANGE.1),
             ("--suspended-share", self.suspended_share, 0.0, 1.0),
+            ("--min-suspension-share", self.min_suspension_share, 0.0, 1.0),
             ("--suspended-spread", self.suspended_spread, 0.0, 1.0),
             ("--suspension-s", self.suspension_s, 0.0, 86_400.0),
             ("--foreground-s", self.foreground_s, MAX_REFUSAL_DELAY_S, 86_400.0),

@@ -108,6 +108,7 @@ impl GeneratorOptions {
         suspended_share: 0.0,
         suspended_spread: 0.0,
         suspension_s: 600.0,
+        min_suspension_share: 0.2,
         foreground_s: 30.0,
         background_state: BackgroundState::Suspended,
         link_mbit_s: 0.0,

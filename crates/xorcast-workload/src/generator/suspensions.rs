@@ -9,8 +9,6 @@ use crate::{Event, Phone};
 
 /// An app resumes this long before a request.
 const RESUME_LEAD_S: Range<f64> = 0.5..10.0;
-/// The shortest first suspension, as a share of the longest.
-const MIN_SUSPENSION_SHARE: f64 = 0.2;
 
 impl Generator<'_> {
     pub(super) fn add_suspensions(&mut self) {
@@ -46,7 +44,7 @@ impl Generator<'_> {
     fn draw_background_periods(&mut self, events: &[Event]) -> Vec<Range<f64>> {
         let options = self.options;
         let max_suspension_s = options.suspension_s.min(options.first_half_s);
-        let mut start_s = -self.draw_uniform(MIN_SUSPENSION_SHARE * max_suspension_s, max_suspension_s);
+        let mut start_s = -self.draw_uniform(options.min_suspension_share * max_suspension_s, max_suspension_s);
         let (mut foreground_periods, mut stopped_at_s, mut end_s) = (Vec::new(), None, f64::INFINITY);
         for &Event { time_s, kind } in events {
             match kind {
