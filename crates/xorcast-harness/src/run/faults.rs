@@ -1,12 +1,14 @@
-//! Replays the events that act on servers and radios.
+//! Replays the events that act on servers, radios and channels.
 
 use std::sync::Arc;
 
 use anyhow::{Error, Result};
+use xorcast_proto::to_bytes_per_second;
 use xorcast_radio::RadioControlClient;
 use xorcast_workload::{EventKind, ReplicaTarget, Workload};
 
 use super::clock::MatchClock;
+use super::link::Channels;
 use crate::{LocalCluster, NodeId, ProcessKind};
 
 const MAX_FAULT_DELAY_S: f64 = 2.0;
@@ -30,6 +32,15 @@ pub async fn replay_radio_events(
         }
     }
     Ok(())
+}
+
+pub async fn replay_channel_events(channels: &Channels, workload: &Workload, clock: MatchClock) {
+    for event in &workload.events {
+        if let EventKind::ChannelRate { channel, mbit_s } = event.kind {
+            clock.sleep_until(event.time_s).await;
+            channels.set_rate(channel, to_bytes_per_second(mbit_s));
+        }
+    }
 }
 
 /// Selects each fault's replica `selection_lead_s` early. Several hosts select independently, and each must do so

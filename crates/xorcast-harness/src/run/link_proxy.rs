@@ -4,30 +4,26 @@
 use std::convert::Infallible;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, UdpSocket};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 use xorcast_net::{Address, ClusterConfig, MAX_DATAGRAM_BYTES, accept_connection, delay_stream};
 
+use super::link::{Link, lock_value};
+
 /// The payload of a TCP segment on Ethernet. Loopback's 64 kB would give an origin's socket megabytes of buffer.
 const SEGMENT_BYTES: u32 = 1448;
 /// The queue in front of a link, beyond which TCP stops the origin.
 const RECEIVE_BUFFER_BYTES: u32 = 16 << 10;
-/// A connection takes the link for this long at a time, but for at least [`MIN_TURN_BYTES`].
-const TURN_DURATION: Duration = Duration::from_millis(10);
-/// About one segment, divided by the default scale like the rate.
-const MIN_TURN_BYTES: usize = 32;
-const MAX_TURN_BYTES: usize = 64 << 10;
-/// A link makes up for a late timer within this time.
-const MAX_BURST: Duration = Duration::from_millis(20);
+const FILL_BUFFER_BYTES: usize = 256 << 10;
 /// The port that TCP has assigned can be in use for UDP.
 const MAX_BIND_ATTEMPTS: usize = 64;
+const BIND_RETRY_INTERVAL: Duration = Duration::from_millis(2);
 const LISTEN_BACKLOG: u32 = 4096;
 const FIRST_LINK_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 64, 0, 1);
 
@@ -39,45 +35,12 @@ enum Traffic {
     Fill,
 }
 
-struct Link {
-    round_trip: Duration,
-    bytes_per_second: Option<f64>,
-    /// When the bytes that have entered the link will have left it.
-    free_at: Mutex<Instant>,
-    is_live: watch::Receiver<bool>,
-}
-
-impl Link {
-    /// Connections alternate, because each has at most one turn reserved.
-    async fn copy_at_rate(
-        &self,
-        bytes_per_second: f64,
-        mut reader: impl AsyncRead + Unpin,
-        mut writer: impl AsyncWrite + Unpin,
-    ) -> io::Result<()> {
-        let turn_bytes = (bytes_per_second * TURN_DURATION.as_secs_f64()) as usize;
-        let mut buffer = vec![0; turn_bytes.clamp(MIN_TURN_BYTES, MAX_TURN_BYTES)];
-        while let byte_count @ 1.. = reader.read(&mut buffer).await? {
-            sleep_until(self.reserve_time(Duration::from_secs_f64(byte_count as f64 / bytes_per_second))).await;
-            writer.write_all(&buffer[..byte_count]).await?;
-        }
-        Ok(())
-    }
-
-    /// Returns the end of the link's next free `duration`.
-    fn reserve_time(&self, duration: Duration) -> Instant {
-        let mut free_at = self.free_at.lock().expect("no holder of the lock panics");
-        *free_at = (*free_at).max(Instant::now() - MAX_BURST) + duration;
-        *free_at
-    }
-}
-
 type LinkTable = Arc<Mutex<FxHashMap<IpAddr, Arc<Link>>>>;
+/// The task that relays the datagrams between one phone and one replica. Dropping it closes its sockets.
+type DatagramRelay = JoinSet<Infallible>;
 
 /// One server address. All phones share its listener, which would otherwise be a third of the harness's open files.
 struct Route {
-    server: SocketAddr,
-    traffic: Traffic,
     port: u16,
     /// Keeps `port` free for the phones' UDP sockets.
     _reservation: UdpSocket,
@@ -96,14 +59,9 @@ impl LinkProxy {
         Self { routes: FxHashMap::default(), links: LinkTable::default(), is_live, tasks: JoinSet::new() }
     }
 
-    /// Returns `config` with addresses that lead to the replicas and the origins through a new link.
-    pub async fn add_phone(
-        &mut self,
-        mut config: ClusterConfig,
-        round_trip: Duration,
-        bytes_per_second: Option<f64>,
-    ) -> io::Result<ClusterConfig> {
-        let host = self.add_link(round_trip, bytes_per_second);
+    /// Returns `config` with addresses that lead to the replicas and the origins through `link`.
+    pub async fn add_phone(&mut self, mut config: ClusterConfig, link: Arc<Link>) -> io::Result<ClusterConfig> {
+        let host = self.add_link(link);
         config.emulate_control_rtt = false;
         for coordinator in &mut config.coordinators {
             coordinator.phone_address = self.add_route(host, &coordinator.phone_address, Traffic::Control).await?;
@@ -116,11 +74,10 @@ impl LinkProxy {
     }
 
     /// Returns the link's loopback address.
-    fn add_link(&self, round_trip: Duration, bytes_per_second: Option<f64>) -> IpAddr {
-        let link = Link { round_trip, bytes_per_second, free_at: Instant::now().into(), is_live: self.is_live.clone() };
-        let mut links = lock_links(&self.links);
+    fn add_link(&self, link: Arc<Link>) -> IpAddr {
+        let mut links = lock_value(&self.links);
         let host = Ipv4Addr::from_bits(FIRST_LINK_ADDRESS.to_bits() + links.len() as u32).into();
-        links.insert(host, Arc::new(link));
+        links.insert(host, link);
         host
     }
 
@@ -130,12 +87,7 @@ impl LinkProxy {
             let route = self.open_route(server, traffic).await?;
             self.routes.insert(server.clone(), route);
         }
-        let &Route { server, traffic, port, .. } = &self.routes[server];
-        if traffic == Traffic::Control {
-            let delay = lock_links(&self.links)[&host].round_trip / 2;
-            self.tasks.spawn(relay_datagrams(UdpSocket::bind((host, port)).await?, server, delay));
-        }
-        Ok(SocketAddr::new(host, port).into())
+        Ok(SocketAddr::new(host, self.routes[server].port).into())
     }
 
     async fn open_route(&mut self, server: &Address, traffic: Traffic) -> io::Result<Route> {
@@ -151,15 +103,12 @@ impl LinkProxy {
                 Err(error) if error.kind() == io::ErrorKind::AddrInUse => continue,
                 result => result?,
             };
-            self.tasks.spawn(relay_connections(socket.listen(LISTEN_BACKLOG)?, server, traffic, self.links.clone()));
-            return Ok(Route { server, traffic, port, _reservation: reservation });
+            let listener = socket.listen(LISTEN_BACKLOG)?;
+            self.tasks.spawn(relay_connections(listener, server, traffic, self.links.clone(), self.is_live.clone()));
+            return Ok(Route { port, _reservation: reservation });
         }
         Err(io::ErrorKind::AddrInUse.into())
     }
-}
-
-fn lock_links(links: &LinkTable) -> MutexGuard<'_, FxHashMap<IpAddr, Arc<Link>>> {
-    links.lock().expect("no holder of the links panics")
 }
 
 async fn relay_connections(
@@ -167,14 +116,28 @@ async fn relay_connections(
     server: SocketAddr,
     traffic: Traffic,
     links: LinkTable,
+    is_live: watch::Receiver<bool>,
 ) -> Infallible {
     let mut connections = JoinSet::new();
+    // Datagrams belong to a connection, so a phone without one needs no UDP socket.
+    let mut datagram_relays = FxHashMap::<SocketAddr, Weak<DatagramRelay>>::default();
     loop {
         let (phone, _) = accept_connection(&listener).await;
         while connections.try_join_next().is_some() {}
-        if let Some(link) = phone.local_addr().ok().and_then(|address| lock_links(&links).get(&address.ip()).cloned()) {
-            connections.spawn(relay_connection(phone, server, traffic, link));
-        }
+        let Ok(address) = phone.local_addr() else { continue };
+        let Some(link) = lock_value(&links).get(&address.ip()).cloned() else { continue };
+        let datagram_relay = (traffic == Traffic::Control).then(|| {
+            datagram_relays.get(&address).and_then(Weak::upgrade).unwrap_or_else(|| {
+                let relay = Arc::new(JoinSet::from_iter([relay_datagrams(address, server, link.round_trip / 2)]));
+                datagram_relays.insert(address, Arc::downgrade(&relay));
+                relay
+            })
+        });
+        let connection = relay_connection(phone, server, traffic, link, is_live.clone());
+        connections.spawn(async move {
+            let _datagram_relay = datagram_relay;
+            connection.await
+        });
     }
 }
 
@@ -183,25 +146,26 @@ async fn relay_connection(
     server: SocketAddr,
     traffic: Traffic,
     link: Arc<Link>,
+    mut is_live: watch::Receiver<bool>,
 ) -> io::Result<()> {
-    let mut is_live = link.is_live.clone();
     if traffic == Traffic::Fill && !*is_live.borrow() {
         let mut server = connect_to_server(server, false).await?;
         return tokio::select! {
-            result = tokio::io::copy_bidirectional_with_sizes(&mut phone, &mut server, 1 << 10, 4 * MAX_TURN_BYTES) => result.map(drop),
+            result = tokio::io::copy_bidirectional_with_sizes(&mut phone, &mut server, 1 << 10, FILL_BUFFER_BYTES) => result.map(drop),
             _ = is_live.wait_for(|&is_live| is_live) => Ok(()),
         };
     }
     // The TCP handshake.
     sleep(link.round_trip).await;
-    let rate = link.bytes_per_second.filter(|_| traffic != Traffic::Control);
-    let mut server = connect_to_server(server, rate.is_some()).await?;
+    let has_rate = link.has_rate() && traffic != Traffic::Control;
+    let mut server = connect_to_server(server, has_rate).await?;
     let (mut server_reader, mut server_writer) = server.split();
     let (mut phone_reader, mut phone_writer) = tokio::io::split(delay_stream(phone, link.round_trip / 2));
     let download = async {
-        match rate {
-            Some(bytes_per_second) => link.copy_at_rate(bytes_per_second, server_reader, phone_writer).await,
-            None => tokio::io::copy(&mut server_reader, &mut phone_writer).await.map(drop),
+        if has_rate {
+            link.copy_at_rate(server_reader, phone_writer).await
+        } else {
+            tokio::io::copy(&mut server_reader, &mut phone_writer).await.map(drop)
         }
     };
     tokio::select! {
@@ -221,13 +185,21 @@ async fn connect_to_server(server: SocketAddr, has_rate: bool) -> io::Result<Tcp
 }
 
 /// Relays between `server` and the phone's socket that has sent last. Like a network, it drops what it cannot send.
-async fn relay_datagrams(phone_socket: UdpSocket, server: SocketAddr, delay: Duration) -> Infallible {
-    let Err(error) = try_relay_datagrams(phone_socket, server, delay).await;
-    tracing::warn!(%server, %error, "a link no longer relays datagrams");
-    std::future::pending().await
+async fn relay_datagrams(address: SocketAddr, server: SocketAddr, delay: Duration) -> Infallible {
+    loop {
+        let Err(error) = try_relay_datagrams(address, server, delay).await;
+        // The relay of the previous connection can still hold `address`.
+        if error.kind() == io::ErrorKind::AddrInUse {
+            sleep(BIND_RETRY_INTERVAL).await;
+        } else {
+            tracing::warn!(%server, %error, "a link no longer relays datagrams");
+            return std::future::pending().await;
+        }
+    }
 }
 
-async fn try_relay_datagrams(socket: UdpSocket, server: SocketAddr, delay: Duration) -> io::Result<Infallible> {
+async fn try_relay_datagrams(address: SocketAddr, server: SocketAddr, delay: Duration) -> io::Result<Infallible> {
+    let socket = UdpSocket::bind(address).await?;
     // Most phones send datagrams to one replica only.
     socket.peek_sender().await?;
     let server_socket = match server {
@@ -259,6 +231,9 @@ async fn try_relay_datagrams(socket: UdpSocket, server: SocketAddr, delay: Durat
 
 #[cfg(test)]
 mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::super::link::MAX_BURST;
     use super::*;
 
     const ROUND_TRIP: Duration = Duration::from_millis(100);
@@ -268,7 +243,7 @@ mod tests {
         let (_sender, is_live) = watch::channel(true);
         let (mut proxy, listener) = (LinkProxy::new(is_live), TcpListener::bind("127.0.0.1:0").await.unwrap());
         let (server, started_at) = (listener.local_addr().unwrap().into(), Instant::now());
-        let host = proxy.add_link(ROUND_TRIP, Some(100e3));
+        let host = proxy.add_link(Link::new(ROUND_TRIP, Some(100e3), Arc::default()));
         let mut connect = async || {
             let phone = proxy.add_route(host, &server, Traffic::Fetch).await.unwrap().connect().await.unwrap();
             (phone, accept_connection(&listener).await.0)
@@ -289,10 +264,16 @@ mod tests {
     #[tokio::test]
     async fn datagrams_take_the_round_trip() {
         let mut proxy = LinkProxy::new(watch::channel(false).1);
-        let host = proxy.add_link(ROUND_TRIP, Some(1.0));
-        let (phone, replica) =
-            (UdpSocket::bind("127.0.0.1:0").await.unwrap(), UdpSocket::bind("127.0.0.1:0").await.unwrap());
+        let host = proxy.add_link(Link::new(ROUND_TRIP, Some(1.0), Arc::default()));
+        let phone = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+        let (listener, replica) = loop {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            if let Ok(socket) = UdpSocket::bind(listener.local_addr().unwrap()).await {
+                break (listener, socket);
+            }
+        };
         let address = proxy.add_route(host, &replica.local_addr().unwrap().into(), Traffic::Control).await.unwrap();
+        let _connection = (address.connect().await.unwrap(), accept_connection(&listener).await);
         let (started_at, mut buffer) = (Instant::now(), [0; 8]);
         phone.send_to(b"report", address.to_string()).await.unwrap();
         let (byte_count, sender) = replica.recv_from(&mut buffer).await.unwrap();

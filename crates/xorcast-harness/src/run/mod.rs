@@ -4,6 +4,7 @@ mod clock;
 mod editor;
 mod faults;
 mod host_assignment;
+mod link;
 mod link_proxy;
 mod merge;
 mod observations;
@@ -20,7 +21,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow};
 use tokio::sync::watch;
 use xorcast_api::Phase;
 use xorcast_net::get_timestamp;
@@ -42,7 +43,8 @@ use crate::{ClusterOptions, LocalCluster, wait_until};
 const PLACEMENT_STALL_TIMEOUT: Duration = Duration::from_secs(120);
 /// A request that is still open this long after the last deadline is recorded as unfinished.
 const DRAIN_TIMEOUT_S: f64 = 180.0;
-/// Hosts cannot see each other's open requests, so all of them stop their phones this long after the last deadline.
+/// Hosts cannot see each other's open requests, so all of them stop their phones this long after the last deadline
+/// and the last event.
 const MULTI_HOST_DRAIN_S: f64 = 5.0;
 /// Exceeds the clock offset between hosts plus the time to ask for the leader.
 const MULTI_HOST_SELECTION_LEAD_S: f64 = 0.5;
@@ -168,7 +170,7 @@ impl Run {
         };
         statistics.end_stage(Stage::Startup, &cluster);
         let (phone_pool, workload, versions) =
-            (PhonePool::new(options.tolerates_exits), Arc::new(workload), Vec::new());
+            (PhonePool::new(options.tolerates_exits || options.host.is_some()), Arc::new(workload), Vec::new());
         Ok(Self { phone_pool, cluster, workload, options, assignment, versions, statistics })
     }
 
@@ -178,7 +180,7 @@ impl Run {
     pub async fn execute_and_show(&mut self, show_report: impl FnOnce(&Report)) -> Result<Option<Report>> {
         self.publish_library().await?;
         self.statistics.end_stage(Stage::Publishing, &self.cluster);
-        self.fill_phones().await?;
+        let placement_error = self.fill_phones().await?;
         self.statistics.end_stage(Stage::Placement, &self.cluster);
         let clock = self.start_match().await?;
         let stall_monitor = StallMonitor::start(self.assignment.host.clone(), clock);
@@ -186,7 +188,7 @@ impl Run {
         let stalls = stall_monitor.into_records();
         self.statistics.end_stage(Stage::Halftime, &self.cluster);
         let report = self.write_results(clock, &stalls, &mut exits).await?;
-        exits.splice(..0, self.cluster.tolerated_exits.drain(..));
+        exits.splice(..0, self.cluster.tolerated_exits.drain(..).chain(placement_error));
         if let Some(report) = &report {
             show_report(report);
         }
@@ -230,7 +232,8 @@ impl Run {
         self.cluster.supervise_nodes(operator.wait_for_allocation()).await
     }
 
-    async fn fill_phones(&mut self) -> Result<()> {
+    /// One host of several starts on time with the phones as they are, and returns what is missing.
+    async fn fill_phones(&mut self) -> Result<Option<anyhow::Error>> {
         let cells: Vec<_> =
             self.workload.phones.iter().filter_map(|phone| Some((phone.id, Some(phone.cell?)))).collect();
         self.cluster.connect_radios().await?.set_phone_cells(&cells).await?;
@@ -246,7 +249,7 @@ impl Run {
                     phone_pool.count_phones(|phone| phone.is_filled && (phone.is_connected || options.tolerates_exits));
                 options.progress.send_replace(Progress { stage: Stage::Placement, completed_count, total_count });
                 if completed_count == total_count {
-                    return Ok(());
+                    return Ok(None);
                 }
                 let state = (completed_count, phone_pool.map_observations(|phone| phone.stored_bytes).sum::<u64>());
                 if state != last_state {
@@ -259,7 +262,9 @@ impl Run {
                 if get_timestamp() > deadline {
                     let error = phone_pool.map_observations(|phone| phone.last_error.clone()).flatten().next();
                     let error = error.map(|error| format!("; a phone reports: {error}")).unwrap_or_default();
-                    bail!("placement {cause}: {completed_count} of {total_count} phones are filled{error}");
+                    let error =
+                        anyhow!("placement {cause}: {completed_count} of {total_count} phones are filled{error}");
+                    return if options.host.is_some() { Ok(Some(error)) } else { Err(error) };
                 }
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
@@ -283,15 +288,21 @@ impl Run {
     /// Returns an error for each process that exited by itself.
     async fn replay_events(&mut self, clock: MatchClock) -> Result<Vec<anyhow::Error>> {
         let editor = self.assignment.is_operator.then(|| self.create_editor());
-        let radios = self.cluster.connect_radios().await?;
+        let radios = self.cluster.connect_radios().await;
         let Self { phone_pool, cluster, options, workload, .. } = self;
         phone_pool.start_replay(clock);
+        let channels = phone_pool.channels.clone();
         if workload.get_start_time_s() < 0.0 {
             tracing::info!("the workload has earlier events, so time 0 is in {:.0} s", -clock.get_time_s());
         }
 
         let last_deadline_s = workload.get_last_deadline_s();
-        let end_s = last_deadline_s + if options.host.is_some() { MULTI_HOST_DRAIN_S } else { DRAIN_TIMEOUT_S };
+        let end_s = match options.host {
+            Some(_) => {
+                last_deadline_s.max(workload.events.last().map_or(0.0, |event| event.time_s)) + MULTI_HOST_DRAIN_S
+            }
+            None => last_deadline_s + DRAIN_TIMEOUT_S,
+        };
         let total_count =
             workload.list_requests().filter(|(_, phone, _)| self.assignment.phones.contains_key(phone)).count();
         let wait_for_requests = async {
@@ -318,9 +329,11 @@ impl Run {
         };
         let (completion_sender, completion) = tokio::sync::oneshot::channel();
         let run_clients = async {
-            let replay_radios = faults::replay_radio_events(radios, workload.clone(), clock);
-            let (versions, ..) = tokio::try_join!(publish_clips, replay_radios, wait_for_requests)?;
-            completion_sender.send(versions).ok().context("the replay of server events has ended")
+            let replay_radios = async { faults::replay_radio_events(radios?, workload.clone(), clock).await };
+            let replay_channels = faults::replay_channel_events(&channels, workload, clock);
+            let replay_radios = async { Ok(tokio::join!(replay_radios, replay_channels).0.err()) };
+            let (versions, radio_error, ()) = tokio::try_join!(publish_clips, replay_radios, wait_for_requests)?;
+            completion_sender.send((versions, radio_error)).ok().context("the replay of server events has ended")
         };
         let mut exits = Vec::new();
         let run_servers = async {
@@ -328,7 +341,9 @@ impl Run {
             faults::replay_server_events(cluster, workload, clock, selection_lead_s, &mut exits).await?;
             Ok(faults::collect_exits(cluster, &mut exits, completion).await?)
         };
-        self.versions.extend(tokio::try_join!(run_servers, run_clients)?.0);
+        let (versions, radio_error) = tokio::try_join!(run_servers, run_clients)?.0;
+        self.versions.extend(versions);
+        exits.extend(radio_error.map(|error| error.context("cannot replay the radios' events")));
         exits.extend(phone_pool.map_observations(|phone| phone.unexpected_exit.take()).flatten());
         Ok(exits)
     }

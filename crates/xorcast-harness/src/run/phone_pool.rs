@@ -9,6 +9,7 @@ use xorcast_workload::Workload;
 
 use super::clock::MatchClock;
 use super::host_assignment::HostAssignment;
+use super::link::Channels;
 use super::link_proxy::LinkProxy;
 use super::observations::{Observations, SharedObservations};
 use super::phone_replay::{PhoneReplay, ReplayContext};
@@ -24,6 +25,7 @@ pub struct PhonePool {
     clock: watch::Sender<Option<MatchClock>>,
     is_live: watch::Sender<bool>,
     tolerates_exits: bool,
+    pub channels: Arc<Channels>,
 }
 
 impl PhonePool {
@@ -37,8 +39,11 @@ impl PhonePool {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let fill_permits = Semaphore::new(CONCURRENT_FILLS_PER_CORE * core_count);
         let (host, clock) = (assignment.host.clone(), self.clock.subscribe());
+        self.channels = Arc::new(Channels::for_workload(&workload));
         let context = Arc::new(ReplayContext {
+            channels: self.channels.clone(),
             host,
+            start_time_s: workload.get_start_time_s(),
             workload,
             launcher,
             fill_permits,

@@ -12,10 +12,12 @@ use xorcast_net::{ClusterConfig, get_timestamp};
 use xorcast_phone::console::{ClientEvent, Command, Event, RequestTag};
 use xorcast_proto::{Hash, Rendition, SourceBytes, Timestamp, to_bytes_per_second};
 use xorcast_workload::{
-    EventKind, FillSetting, Outcome, PlacementAckRecord, ReplayRecord, RequestRecord, SeekLog, Workload,
+    Event as WorkloadEvent, EventKind, FillSetting, Outcome, PlacementAckRecord, ReplayRecord, RequestRecord, SeekLog,
+    Workload,
 };
 
 use super::clock::MatchClock;
+use super::link::{Channels, Link};
 use super::link_proxy::LinkProxy;
 use super::observations::{SharedObservations, count_pieces};
 use super::seek_reader::{WrongBytes, read_to_end};
@@ -25,14 +27,24 @@ use crate::{PhoneLauncher, PhoneOptions, PhoneProcess};
 pub struct ReplayContext {
     pub host: String,
     pub workload: Arc<Workload>,
+    /// See [`Workload::get_start_time_s`].
+    pub start_time_s: f64,
     pub launcher: Arc<PhoneLauncher>,
     /// Limits the phones that fill at once, and so the memory of placement.
     pub fill_permits: Semaphore,
     /// Set when placement has ended.
     pub clock: watch::Receiver<Option<MatchClock>>,
     pub link_proxy: tokio::sync::Mutex<LinkProxy>,
-    /// See [`super::RunOptions::tolerates_exits`].
+    pub channels: Arc<Channels>,
+    /// A phone that exits during placement counts as crashed, and does not end the run.
     pub tolerates_exits: bool,
+}
+
+impl ReplayContext {
+    async fn wait_for_clock(&self) -> Result<MatchClock> {
+        let clock = *self.clock.clone().wait_for(Option::is_some).await?;
+        Ok(clock.expect("the predicate requires a clock"))
+    }
 }
 
 /// An accepted request that is open.
@@ -52,6 +64,7 @@ pub struct PhoneReplay {
     phone_index: usize,
     options: PhoneOptions,
     config_path: PathBuf,
+    link: Option<Arc<Link>>,
     is_present: bool,
     is_crashed: bool,
     is_malicious: bool,
@@ -67,6 +80,7 @@ impl PhoneReplay {
         let is_present = cell.is_some();
         Self {
             config_path: context.launcher.config_path.clone(),
+            link: None,
             context,
             observations,
             phone_index,
@@ -82,20 +96,16 @@ impl PhoneReplay {
     /// Replays the events with `event_indexes`, then keeps the phone running. Returns only with an error.
     pub async fn run(mut self, event_indexes: Vec<usize>) -> Result<()> {
         let context = self.context.clone();
-        let permit = context.fill_permits.acquire().await?;
-        self.add_link().await.context("cannot start the proxies of a phone's link")?;
-        match self.start_process().await {
-            Ok(process) => self.process = Some(process),
-            Err(error) => self.record_exit(error)?,
+        self.fill_cache().await?;
+        // A host could not run all apps of a large crowd at once, and no venue has to.
+        if let Some((process, event)) = self.process.as_ref().zip(event_indexes.first())
+            && let WorkloadEvent { time_s, kind: EventKind::PhonePause { .. } } = context.workload.events[*event]
+            && time_s <= context.start_time_s
+        {
+            process.set_paused(true);
+            self.observations.lock().is_connected = true;
         }
-        while !self.observations.lock().is_filled {
-            self.observe_next_event().await?;
-        }
-        drop(permit);
-
-        let mut clock = context.clock.clone();
-        let wait_for_clock = async { clock.wait_for(Option::is_some).await.map(|clock| *clock) };
-        let clock = self.observe_during(wait_for_clock).await??.expect("the predicate requires a clock");
+        let clock = self.observe_during(context.wait_for_clock()).await??;
         self.update_process().await?;
         self.send_fill_setting(clock.get_time_s());
         let mut warm_up_changes = context.workload.list_warm_up_changes().peekable();
@@ -117,22 +127,47 @@ impl PhoneReplay {
         self.observe_during(std::future::pending()).await
     }
 
-    /// If the phone has a link of its own, gives it a configuration that leads through the proxies.
+    /// Starts the process, and waits until it has filled its cache or the replay starts.
+    async fn fill_cache(&mut self) -> Result<()> {
+        let context = self.context.clone();
+        let _permit = tokio::select! {
+            permit = context.fill_permits.acquire() => Some(permit?),
+            _ = context.wait_for_clock() => None,
+        };
+        self.add_link().await.context("cannot start the proxies of a phone's link")?;
+        self.start_process().await?;
+        while !self.observations.lock().is_filled {
+            tokio::select! {
+                result = self.observe_next_event() => result?,
+                _ = context.wait_for_clock() => break,
+            }
+        }
+        Ok(())
+    }
+
+    /// If the phone has a link of its own or the venue has channels, gives it a configuration that leads through the proxies.
     async fn add_link(&mut self) -> Result<()> {
-        let ReplayContext { workload, link_proxy, .. } = &*self.context;
+        let ReplayContext { workload, link_proxy, channels, .. } = &*self.context;
         let phone = &workload.phones[self.phone_index];
-        if !phone.has_link() {
+        if !phone.has_link() && !workload.has_channels() {
             return Ok(());
         }
         let round_trip = Duration::from_secs_f64(workload.get_round_trip_s(self.phone_index));
         let (config, rate) = (ClusterConfig::load(&self.config_path)?, phone.link_mbit_s.map(to_bytes_per_second));
-        let config = link_proxy.lock().await.add_phone(config, round_trip, rate).await?;
+        let link = self.link.insert(Link::new(round_trip, rate, channels.clone()));
+        link.set_channel(phone.channel);
+        let config = link_proxy.lock().await.add_phone(config, link.clone()).await?;
         self.config_path.set_file_name(format!("phone-{}.toml", phone.id));
         Ok(config.save(&self.config_path)?)
     }
 
-    async fn start_process(&self) -> Result<PhoneProcess> {
-        self.context.launcher.start_phone_with_config(self.options, self.config_path.clone()).await
+    /// A process that cannot be started is handled like one that exits.
+    async fn start_process(&mut self) -> Result<()> {
+        match self.context.launcher.start_phone_with_config(self.options, self.config_path.clone()).await {
+            Ok(process) => self.process = Some(process),
+            Err(error) => self.record_exit(error)?,
+        }
+        Ok(())
     }
 
     async fn replay_event(&mut self, tag: RequestTag, kind: EventKind, time_s: f64) -> Result<()> {
@@ -184,7 +219,12 @@ impl PhoneReplay {
                 self.send_command(Command::SetConsent { is_sharing: self.options.is_sharing });
                 self.send_fill_setting(time_s);
             }
-            EventKind::Move { .. } => self.is_present = true,
+            EventKind::Move { channel, .. } => {
+                self.is_present = true;
+                if let Some(link) = self.link.as_ref().filter(|_| channel.is_some()) {
+                    link.set_channel(channel);
+                }
+            }
             EventKind::PhoneRestart { .. } => self.is_crashed = false,
             EventKind::PhoneCrash { .. } => {
                 self.is_crashed = true;
@@ -254,7 +294,7 @@ impl PhoneReplay {
             self.observations.lock().gateway_url = None;
             process.kill().await;
         } else if should_run && self.process.is_none() {
-            self.process = Some(self.start_process().await?);
+            self.start_process().await?;
             if self.is_malicious {
                 self.send_command(Command::CorruptPayloads);
             }

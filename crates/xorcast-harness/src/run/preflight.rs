@@ -16,8 +16,8 @@ const DOWNLOAD_EXPANSION: f64 = 2.5;
 const SERVER_BYTES: f64 = 50e6;
 /// The harness holds two pipes and a process descriptor for each phone, and reads from some gateways.
 const FILES_PER_PHONE: usize = 4;
-/// The proxies of a phone's link have a UDP socket for each replica, and these for each that the phone connects to.
-const LINK_FILES_PER_CONNECTION: usize = 2;
+/// The proxies of a phone's link have two TCP sockets and a UDP socket for each replica that the phone connects to.
+const LINK_FILES_PER_CONNECTION: usize = 3;
 /// They usually also have at most one connection to an origin, and UDP sockets toward two replicas.
 const OTHER_LINK_FILES: usize = 4;
 const SPARE_FILES: usize = 128;
@@ -25,10 +25,11 @@ const SPARE_FILES: usize = 128;
 pub fn check_resources(workload: &Workload, work_directory: &Path, assignment: &HostAssignment) -> Result<()> {
     check_disk_space(work_directory, estimate_disk_bytes(workload, assignment))?;
     let proxy_files = if has_partitions(workload) { 2 * usize::from(workload.scenario.coordinator_count) } else { 0 };
-    let link_count = assignment.phones.keys().filter(|&&phone| workload.phones[phone].has_link()).count();
+    let has_link = |&&phone: &&usize| workload.has_channels() || workload.phones[phone].has_link();
+    let link_count = assignment.phones.keys().filter(has_link).count();
     let replica_count = usize::from(workload.scenario.coordinator_count);
     let connection_count = assignment.replicas_per_phone.unwrap_or(replica_count).min(replica_count);
-    let files_per_link = replica_count + LINK_FILES_PER_CONNECTION * connection_count + OTHER_LINK_FILES;
+    let files_per_link = LINK_FILES_PER_CONNECTION * connection_count + OTHER_LINK_FILES;
     let harness_files = assignment.phones.len() * (FILES_PER_PHONE + proxy_files) + link_count * files_per_link;
     // A server that is short of files closes the connections of phones without an open request.
     let has_server = assignment.coordinator_count + assignment.origin_count > 0;
