@@ -130,3 +130,16 @@ the machine, the tunnel 14%, and the API, Raft and handshakes 10%. The replicas'
 3. One group of stuck requests can still stop the admission of the whole venue.
 4. The harness: it runs every phone throughout the fill, which no venue does; one failed phone loses its host's results; and its proxies need 17
    files per phone. The full size with unequal links, and with a power loss, has not run.
+
+## Third account
+
+### Question
+
+With fewer messages per request and fewer connections, do five replicas of 4 cores serve 100,000 phones within 3 points of the simulator, also with
+unequal links and when the leader loses power? Four cells on one machine cannot load five such replicas. The cluster is that of the second
+account: one host per cell is the least that keeps 1,000 processes and their links on time.
+
+The harness changed first. A link now holds UDP sockets only while it has a connection, and apps that start in a pocket are suspended after their
+fill. One host of 1,000 such phones peaked at 9,700 files, where the old proxies needed 17,000. A host starts on time with unfilled or exited
+phones. One cell on 4 cores served 56.5% against 61.1% in the simulator. That trial also showed a false `placement_forgotten`: the operator's host
+read the records after the last deadline, while phones resumed and reported 3 s later. All hosts now end after the last event.
