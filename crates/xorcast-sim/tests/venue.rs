@@ -302,11 +302,12 @@ fn unplaced_clips_that_saturate_the_origin_make_no_request_late() {
     });
 }
 
-/// Its origin cannot carry more of the unplaced clips. The share has a standard deviation of 2 points.
+/// Its origin cannot carry more of the unplaced clips. The share has a standard deviation of 2 points, and any change of
+/// timing draws it anew, so the mean needs 36 seeds to be two standard errors above its floor.
 #[test]
 fn saturated_origin_serves_over_a_third_without_the_stall_reserve() {
     let workload = remove_stall_reserve(build_saturated_origin_workload(4391));
-    let reports = assert_promises_and_share(&workload, Scheme::Coded, 12, 0.25, 4391);
+    let reports = assert_promises_and_share(&workload, Scheme::Coded, 36, 0.25, 4391);
     let served_share = compute_mean(&reports, |report| report.figures.served_share);
     assert!(served_share > 0.35, "served {served_share}; expected more than 0.35");
 }
