@@ -28,6 +28,8 @@ pub struct Publication {
     pub expected_version: crate::ExpectedVersion,
 }
 
+/// An origin answers 200 here if the token may upload, and its disk has not stalled.
+pub const UPLOAD_CHECK_PATH: &str = "/v1/upload-permission";
 /// An origin's endpoint for a publication in one request.
 pub const PUBLICATIONS_PATH: &str = "/v1/publications/{clip_id}";
 

@@ -10,9 +10,10 @@ mod clip_id;
 mod clip_values;
 mod connectivity;
 #[cfg(feature = "client")]
-mod dashboard_proxy;
+mod dashboard;
 mod demand;
 mod expected_version;
+mod match_figures;
 mod origins;
 mod readiness;
 mod rehearsal;
@@ -24,14 +25,15 @@ pub use archive::*;
 pub use catalog::*;
 pub use channels::*;
 #[cfg(feature = "client")]
-pub use client::{ApiClient, ApiError, DASHBOARD_PATH, DEFAULT_WAIT_TIMEOUT};
+pub use client::{ApiClient, ApiError, DASHBOARD_PATH, DEFAULT_WAIT_TIMEOUT, PhaseError};
 pub use clip_id::{KnownClipIds, compose_clip_id};
 pub use clip_values::*;
 pub use connectivity::*;
 #[cfg(feature = "client")]
-pub use dashboard_proxy::DashboardProxy;
+pub use dashboard::{DashboardProxy, EDITING_PATH, build_editing_router, build_page_headers};
 pub use demand::*;
 pub use expected_version::ExpectedVersion;
+pub use match_figures::*;
 pub use origins::*;
 pub use readiness::*;
 pub use rehearsal::*;

@@ -19,13 +19,18 @@ pub struct ReplicaStatistics {
     pub planners: Vec<Option<PlannerSample>>,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct PlannerSample {
     pub epoch: Epoch,
     pub phones: PhoneCounts,
     pub open_request_count: u64,
     pub bus_mbit_s: f64,
     pub radio: RadioState,
+    /// The measured share of the frames that do not arrive.
+    pub loss_share: f64,
+    /// See [`xorcast_control::CellStatistics::shed_share`].
+    pub shed_share: f64,
 }
 
 #[derive(Clone, Copy)]

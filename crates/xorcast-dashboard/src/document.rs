@@ -8,19 +8,38 @@ use sha2::{Digest, Sha256};
 
 use crate::{Alert, Severity};
 
-const SCRIPT: &str = include_str!("refresh.js");
+const REFRESH_SCRIPT: &str = include_str!("refresh.js");
+const EDITOR_SCRIPT: &str = include_str!("editor.js");
+const STYLE: &str = concat!(include_str!("page.css"), include_str!("controls.css"));
+/// The dashboard's pages share one path, and differ in their query.
+const NAVIGATION: [(PageKind, &str, &str); 3] = [
+    (PageKind::Live, "?", "Live"),
+    (PageKind::Matches, "?view=matches", "Matches"),
+    (PageKind::Editor, "?view=edit", "Clips and phase"),
+];
 /// For a browser without scripts.
 const RELOAD_INTERVAL_S: u32 = 2;
 const MAX_BAR_ALERT_COUNT: usize = 3;
 const NO_SERVER_REMEDY: &str = "The server does not answer. Check that `xorcast dashboard` or the replica is running.";
 const NO_DATA_REMEDY: &str = "Start the replicas, or run `xorcast status`. The page keeps trying.";
 
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum PageKind {
+    Report,
+    Live,
+    Matches,
+    Editor,
+}
+
 /// Allows a page only its inline style and script, its empty icon, and requests to its own server.
 pub fn get_content_security_policy() -> &'static str {
     static POLICY: LazyLock<String> = LazyLock::new(|| {
-        let hash = BASE64_STANDARD.encode(Sha256::digest(SCRIPT));
+        let hashes = [REFRESH_SCRIPT, EDITOR_SCRIPT]
+            .map(|script| format!("'sha256-{}'", BASE64_STANDARD.encode(Sha256::digest(script))));
         format!(
-            "default-src 'none'; style-src 'unsafe-inline'; img-src data:; script-src 'sha256-{hash}'; connect-src 'self'"
+            "default-src 'none'; style-src 'unsafe-inline'; img-src data:; script-src {}; connect-src 'self'; \
+             form-action 'self'; base-uri 'none'",
+            hashes.join(" ")
         )
     });
     &POLICY
@@ -29,16 +48,17 @@ pub fn get_content_security_policy() -> &'static str {
 /// Returns a page that shows `message` and `causes` in place of the live dashboard, and keeps trying.
 pub fn render_message_page(message: &str, causes: &[Alert]) -> String {
     let alerts = [causes, &[Alert::new(Severity::Critical, message, NO_DATA_REMEDY)]].concat();
-    render_document("No live data", &[], true, &alerts, &html! {})
+    render_document("No live data", &[], PageKind::Live, &alerts, &html! {})
 }
 
 pub(crate) fn render_document(
     title: &str,
     badges: &[String],
-    is_live: bool,
+    kind: PageKind,
     alerts: &[Alert],
     content: &Markup,
 ) -> String {
+    let is_live = kind == PageKind::Live;
     let mut alerts: Vec<_> = alerts.iter().collect();
     alerts.sort_by_key(|alert| alert.severity);
     let document = html! {
@@ -51,7 +71,7 @@ pub(crate) fn render_document(
                 @if is_live { noscript { meta http-equiv="refresh" content=(RELOAD_INTERVAL_S); } }
                 link rel="icon" href="data:,";
                 title { (title) " – xorcast" }
-                style { (PreEscaped(include_str!("page.css"))) }
+                style { (PreEscaped(STYLE)) }
             }
             body {
                 @if is_live {
@@ -66,6 +86,13 @@ pub(crate) fn render_document(
                         @if is_live { span #updated { "updates every " (RELOAD_INTERVAL_S) " s" } }
                         @for badge in badges { span { (badge) } }
                     }
+                    @if kind != PageKind::Report {
+                        nav {
+                            @for (target, query, label) in NAVIGATION {
+                                a href=(query) aria-current=[(target == kind).then_some("page")] { (label) }
+                            }
+                        }
+                    }
                     div #alerts {
                         @for alert in &alerts { (render_alert(alert)) }
                         @if is_live && alerts.is_empty() { p.alert.good { "No alerts" } }
@@ -73,7 +100,8 @@ pub(crate) fn render_document(
                     @if is_live { (render_alert_bar(&alerts)) }
                     (content)
                 }
-                @if is_live { script type="module" { (PreEscaped(SCRIPT)) } }
+                @if is_live { script type="module" { (PreEscaped(REFRESH_SCRIPT)) } }
+                @if kind == PageKind::Editor { script type="module" { (PreEscaped(EDITOR_SCRIPT)) } }
             }
         }
     };

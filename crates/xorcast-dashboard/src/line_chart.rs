@@ -31,6 +31,8 @@ pub struct LineChart {
     pub is_stacked: bool,
     /// Has an effect only if every x is positive.
     pub is_x_logarithmic: bool,
+    /// The x axis has no tick between two integers.
+    pub has_integer_x: bool,
 }
 
 impl LineChart {
@@ -58,6 +60,7 @@ impl LineChart {
         x_values.dedup();
         let x_axis = match x_values[..] {
             [first, .., _] if self.is_x_logarithmic && first > 0.0 => Axis::logarithmic(x_values),
+            [first, .., last] if self.has_integer_x => Axis::integer(first, last),
             [first, .., last] | [first @ last] => Axis::linear(first, last),
             [] => Axis::linear(0.0, 1.0),
         };

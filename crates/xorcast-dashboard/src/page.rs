@@ -4,11 +4,12 @@ use maud::{Markup, Render, html};
 use xorcast_proto::SourceBytes;
 
 use crate::bowl::render_bowl;
-use crate::document::render_document;
+use crate::channels::render_channel_table;
+use crate::document::{PageKind, render_document};
 use crate::format::{format_count, format_quantiles, format_rate, format_share, format_startups};
 use crate::histogram::render_wait_histogram;
 use crate::plot::{AMBER, BLUE, GRAY, GREEN, RED, VIOLET};
-use crate::tables::{render_cell_table, render_refused_clips, render_requested_clips, render_rows};
+use crate::tables::{MAX_ROW_COUNT, render_cell_table, render_refused_clips, render_requested_clips, render_rows};
 use crate::{Figure, Interval, LineChart, RequestCounts, Series, VenueView};
 
 const MEGABITS_PER_BYTE: f64 = 8e-6;
@@ -43,13 +44,22 @@ impl VenueView {
                 (render_figures("readiness-figures", &readiness.figures))
                 section {
                     h2 { "Forecast requests that each cell can serve without the origin, worst first" }
-                    div #readiness.scroll { (render_rows(&readiness.cells)) }
+                    div #readiness.scroll { (render_rows(readiness.cells.iter().take(MAX_ROW_COUNT))) }
+                    @if readiness.cells.len() > MAX_ROW_COUNT {
+                        small { "The worst " (MAX_ROW_COUNT) " of " (format_count(readiness.cells.len() as u64)) "." }
+                    }
                 }
             }
             (render_figures("figures", &self.list_figures(&totals)))
             div.lists {
-                section { h2 { "Cells, worst first" } (render_cell_table(&self.cells)) }
-                section { h2 { (bowl_title) } (render_bowl(bowl_title, &self.cells)) }
+                section { h2 { "Cells, worst first" } (render_cell_table(self)) }
+                section { h2 { (bowl_title) } (render_bowl(bowl_title, &self.cells, self.is_live)) }
+                @if let Some(channels) = &self.channels {
+                    section.full {
+                        h2 { "Wi-Fi channels, worst first" }
+                        (render_channel_table(channels, self.channel_query.as_deref()))
+                    }
+                }
                 section { h2 { "Most requested clips" } (render_requested_clips(&self.clips)) }
                 section { h2 { "Most refused or late clips" } (render_refused_clips(&self.clips)) }
             }
@@ -59,7 +69,8 @@ impl VenueView {
                 }
             }
         };
-        render_document(&self.title, &self.badges, self.is_live, &self.alerts, &content)
+        let kind = if self.is_live { PageKind::Live } else { PageKind::Report };
+        render_document(&self.title, &self.badges, kind, &self.alerts, &content)
     }
 
     fn list_figures(&self, totals: &RequestCounts) -> [Figure; 9] {

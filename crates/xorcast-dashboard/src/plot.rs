@@ -38,6 +38,11 @@ impl Axis {
         Self::with_step(start, end, choose_step((end - start) / 6.0))
     }
 
+    /// Like [`Self::linear`], with ticks only at integers. `start` is less than `end`.
+    pub fn integer(start: f64, end: f64) -> Self {
+        Self::with_step(start, end, choose_step((end - start) / 6.0).max(1.0))
+    }
+
     /// Returns an axis from 0 to the first tick above `max_value`.
     pub fn from_zero(max_value: f64) -> Self {
         let max_value = if max_value > 0.0 { max_value } else { 1.0 };

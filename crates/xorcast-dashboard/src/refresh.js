@@ -138,8 +138,10 @@ function updateContent(element, source) {
 async function loadUpdate() {
   const controller = new AbortController();
   setTimeout(() => controller.abort(), FETCH_TIMEOUT_MS);
-  const response = await fetch(location.origin + location.pathname, { cache: "no-store", signal: controller.signal });
+  const response = await fetch(location.origin + location.pathname + location.search, { cache: "no-store", signal: controller.signal });
   const page = new DOMParser().parseFromString(await response.text(), "text/html");
+  // An error page has stood in for one of the dashboard's other pages.
+  if (response.ok && page.querySelector("nav") && !page.getElementById("stale")) return location.reload();
   // The alerts of an error page explain why it has no figures.
   for (const selector of response.ok ? ["main"] : ["#alerts", "#alert-bar"]) {
     const [element, source] = [document.querySelector(selector), page.querySelector(selector)];
@@ -179,7 +181,8 @@ addEventListener("pagehide", () => {
   }
 });
 for (const details of document.querySelectorAll("details")) {
-  details.open = sessionStorage.getItem(OPEN_KEY_PREFIX + details.id) !== null;
+  const isSearched = details.id === `cell-${new URLSearchParams(location.search).get("cell")}`;
+  details.open = isSearched || sessionStorage.getItem(OPEN_KEY_PREFIX + details.id) !== null;
 }
 showAge();
 showAlertBar();

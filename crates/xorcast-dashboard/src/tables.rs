@@ -5,9 +5,10 @@ use std::cmp::Reverse;
 use maud::{Markup, Render, html};
 
 use crate::format::{format_count, format_quantiles, format_share, format_startups};
-use crate::{CellView, ClipView, ExactStartups, Health, Indicator, RequestCounts, Row};
+use crate::search::{render_search, select_rows};
+use crate::{ClipView, ExactStartups, Health, Indicator, RequestCounts, Row, VenueView};
 
-const MAX_CLIP_ROW_COUNT: usize = 50;
+pub(crate) const MAX_ROW_COUNT: usize = 50;
 
 struct Entry<'a> {
     /// Unique in the page, and the same at each update.
@@ -20,12 +21,12 @@ struct Entry<'a> {
 }
 
 /// Cells with a fault come first, then those with late requests, then those with the lowest played and served share.
-pub(crate) fn render_cell_table(cells: &[CellView]) -> Markup {
-    let mut cells: Vec<_> = cells.iter().enumerate().collect();
-    cells.sort_by_key(|(_, CellView { counts, fault, .. })| {
-        let get_share = |count: u64| (count << 20).checked_div(counts.count_settled()).unwrap_or(u64::MAX);
-        (fault.is_none(), Reverse(counts.late_count), get_share(counts.count_played()), get_share(counts.served_count))
-    });
+/// A report lists all of them.
+pub(crate) fn render_cell_table(view: &VenueView) -> Markup {
+    let (query, max_count) = (view.cell_query.as_deref(), if view.is_live { MAX_ROW_COUNT } else { usize::MAX });
+    let mut cells: Vec<_> = (0..).zip(&view.cells).collect();
+    cells.sort_by_key(|(_, cell)| (cell.fault.is_none(), cell.counts.get_service_rank()));
+    let is_found = select_rows(&mut cells, query, max_count);
     let entries = cells.into_iter().map(|(number, cell)| {
         let [sharer_count, phone_count] = [cell.phones.sharer_count, cell.phones.phone_count].map(format_count);
         let sharing = Row::with_text("Sharing", format!("{sharer_count} of {phone_count} phones"));
@@ -38,7 +39,10 @@ pub(crate) fn render_cell_table(cells: &[CellView]) -> Markup {
             details: [&[sharing], &cell.details[..]].concat(),
         }
     });
-    render_entries("cells", "Cell", entries)
+    html! {
+        (render_entries("cells", "Cell", entries))
+        (render_search("cell", query, is_found, view.cells.len(), max_count))
+    }
 }
 
 pub(crate) fn render_requested_clips(clips: &[ClipView]) -> Markup {
@@ -60,19 +64,19 @@ fn count_requests(counts: &RequestCounts) -> u64 {
 }
 
 fn render_clips(id: &str, clips: &[&ClipView], empty_text: &str) -> Markup {
-    let entries = clips.iter().take(MAX_CLIP_ROW_COUNT).map(|clip| Entry {
+    let entries = clips.iter().take(MAX_ROW_COUNT).map(|clip| Entry {
         id: format!("{id}-{}", hex::encode(&clip.clip_id)),
-        name: clip.clip_id.clone(),
+        name: clip.title.as_ref().unwrap_or(&clip.clip_id).clone(),
         counts: &clip.counts,
         exact_startups_s: clip.exact_startups_s,
         fault: None,
-        details: clip.details.clone(),
+        details: clip.title.iter().map(|_| Row::with_text("ID", &clip.clip_id)).chain(clip.details.clone()).collect(),
     });
     html! {
         (render_entries(id, "Clip", entries))
         @if clips.is_empty() { small { (empty_text) } }
-        @if clips.len() > MAX_CLIP_ROW_COUNT {
-            small { "The first " (MAX_CLIP_ROW_COUNT) " of " (format_count(clips.len() as u64)) " clips." }
+        @if clips.len() > MAX_ROW_COUNT {
+            small { "The first " (MAX_ROW_COUNT) " of " (format_count(clips.len() as u64)) " clips." }
         }
     }
 }

@@ -56,10 +56,25 @@ pub fn sum_phones(cells: &[CellView]) -> PhoneCounts {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct ClipView {
     pub clip_id: String,
+    pub title: Option<String>,
     pub counts: RequestCounts,
     pub exact_startups_s: ExactStartups,
     /// Further rows for the clip's details.
     pub details: Vec<Row>,
+}
+
+/// One Wi-Fi channel.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct ChannelView {
+    pub channel: u64,
+    pub configured_mbit_s: f64,
+    /// Present while other traffic leaves less than the configured rate.
+    pub measured_mbit_s: Option<f64>,
+    /// The rate that the accepted requests need.
+    pub booked_mbit_s: f64,
+    pub open_request_count: u64,
+    /// The match's refusals because the channel was full.
+    pub refused_count: u64,
 }
 
 /// What happened in the whole venue during one interval of the time series.
@@ -150,6 +165,12 @@ pub struct VenueView {
     pub cells: Vec<CellView>,
     /// The clips that have a request.
     pub clips: Vec<ClipView>,
+    /// `None` in a venue whose channels have no limit.
+    pub channels: Option<Vec<ChannelView>>,
+    /// The reader's search for a cell, which is then listed first.
+    pub cell_query: Option<String>,
+    /// The same for a channel.
+    pub channel_query: Option<String>,
     pub intervals: Vec<Interval>,
     /// Titles and rows of the tables below the charts.
     pub tables: Vec<(&'static str, Vec<Row>)>,

@@ -112,3 +112,55 @@ fn abandoned_requests_appear_with_their_wait_in_the_figures_and_the_rows() {
         assert!(page.contains(text), "{text}");
     }
 }
+
+#[test]
+fn live_page_of_a_large_venue_lists_the_worst_and_finds_any_cell_or_channel() {
+    let counts = RequestCounts { accepted_count: 9, served_count: 9, ..RequestCounts::default() };
+    let create_channel = |channel| ChannelView {
+        channel,
+        configured_mbit_s: 100.0,
+        measured_mbit_s: (channel == 3).then_some(0.0),
+        booked_mbit_s: channel as f64 / 20.0,
+        refused_count: (channel == 5).into(),
+        ..ChannelView::default()
+    };
+    let mut view = VenueView {
+        is_live: true,
+        cells: vec![CellView { counts, ..CellView::default() }; 1000],
+        channels: Some((0..1000).map(create_channel).collect()),
+        ..VenueView::default()
+    };
+    view.cells[777].fault = Some("no radio");
+    let list_numbers = |page: &str, prefix: &str| -> Vec<u32> {
+        page.split(prefix).skip(1).filter_map(|text| text.split_once('<')?.0.trim().parse().ok()).collect()
+    };
+    let page = view.render_page();
+    let (cells, channels) = (list_numbers(&page, "<bdi>Cell "), list_numbers(&page, "row\">Channel "));
+    assert_eq!((cells.len(), &cells[..2], channels.len(), &channels[..3]), (50, &[777, 0][..], 20, &[3, 5, 999][..]));
+    assert!(page.contains("Cell 777: 100.0% served, no radio") && page.contains("overbooked"));
+    assert!(page.len() < 300_000, "{}", page.len());
+
+    (view.cell_query, view.channel_query) = (Some(" 900".into()), Some("<i>".into()));
+    let page = view.render_page();
+    assert_eq!(list_numbers(&page, "<bdi>Cell ")[..2], [900, 777]);
+    assert!(page.contains("No channel “&lt;i&gt;” has figures"));
+}
+
+#[test]
+fn matches_page_compares_any_two_matches_and_names_an_unknown_one() {
+    let create_match = |(number, served_count)| MatchView {
+        number,
+        counts: RequestCounts { served_count, refused_count: 10 - served_count, ..RequestCounts::default() },
+        ..MatchView::default()
+    };
+    let matches = [(1, 5), (2, 9), (4, 8)].map(create_match);
+    for (queries, expected) in [
+        ([None, None], "<td>80.0%</td><td>90.0%</td><td class=\"failed\">−10.0 pt"),
+        ([Some("2"), Some("1")], "<td>90.0%</td><td>50.0%</td><td class=\"better\">+40.0 pt"),
+        ([Some("<3"), None], "No figures of match “&lt;3” are kept"),
+    ] {
+        let page = render_matches_page(&matches, queries);
+        assert!(page.replace("=\" ", "=\"").contains(expected) && !page.contains("NaN"), "{expected}");
+    }
+    assert!(render_matches_page(&[], [None, None]).contains("No match yet"));
+}

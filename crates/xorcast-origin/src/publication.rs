@@ -103,7 +103,9 @@ async fn publish_draft(
     let result = editor.commit_drafts(vec![draft], &[], allows_type_change, Default::default(), record_warning).await;
     let clip = result.map_err(|error| convert_editor_error(&error, copies))?.pop();
     let clip = clip.ok_or_else(|| create_unavailable_error("the replica has returned no clip"))?;
-    Ok(UploadResult { clip, warnings: [warnings.into_inner(), editor.list_origin_warnings()].concat() })
+    let mut warnings = [warnings.into_inner(), editor.list_origin_warnings()].concat();
+    warnings.extend(editor.api.get_confirmation_warning().map(str::to_owned));
+    Ok(UploadResult { clip, warnings })
 }
 
 fn create_unavailable_error(cause: impl ToString) -> HttpError {

@@ -119,6 +119,12 @@ impl RequestCounts {
         self.count_played() + self.late_count + self.refused_count
     }
 
+    /// Returns a key that sorts the worst service first: by late requests, then by the played and the served share.
+    pub fn get_service_rank(&self) -> impl Ord + use<> {
+        let get_share = |count: u64| (count << 20).checked_div(self.count_settled()).unwrap_or(u64::MAX);
+        (std::cmp::Reverse(self.late_count), get_share(self.count_played()), get_share(self.served_count))
+    }
+
     pub fn record_stage(&mut self, stage: RequestStage) {
         match stage {
             RequestStage::Refused(reason) => {

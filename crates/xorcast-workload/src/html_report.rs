@@ -46,6 +46,7 @@ pub(crate) fn write_html_report(workload: &Workload, report: &Report, directory:
             ("Figures", describe_figures(&report.figures)),
             ("Workload, after scaling", describe_workload(workload)),
         ],
+        ..VenueView::default()
     };
     summaries.iter().for_each(|summary| add_request(&mut view, summary));
     add_startups(&mut view, &summaries);

@@ -8,7 +8,7 @@ use reqwest::{Method, RequestBuilder};
 use tokio::task::JoinSet;
 use xorcast_proto::{CellId, ContentId, Manifest, PhoneId, Playback, ReplicaIndex, Signed};
 
-use super::{ApiClient, ApiError, MIN_PROBE_TIMEOUT, send_once};
+use super::{ApiClient, ApiError, MIN_PROBE_TIMEOUT, PhaseError, send_once};
 use crate::catalog::*;
 use crate::tokens::*;
 use crate::types::*;
@@ -65,6 +65,23 @@ impl ApiClient {
 
     pub async fn set_phase(&self, phase: Phase) -> Result<(), ApiError> {
         self.send_json(Method::PUT, "/v1/phase", &phase).await
+    }
+
+    /// Like [`Self::set_phase`]. The placement waits for the open requests, so with any, this first closes the match and
+    /// calls `on_close`.
+    pub async fn change_phase(&self, phase: Phase, on_close: impl FnOnce()) -> Result<(), PhaseError> {
+        if phase != Phase::Placement {
+            return Ok(self.set_phase(phase).await?);
+        }
+        match self.clone().with_wait_timeout(Duration::ZERO, |_| ()).set_phase(phase).await {
+            Err(ApiError::Waiting { .. }) => self.set_phase(Phase::Closed).await?,
+            result => return Ok(result?),
+        }
+        on_close();
+        match self.set_phase(phase).await {
+            Err(ApiError::Waiting { message }) => Err(PhaseError::OnlyClosed(message)),
+            result => Ok(result?),
+        }
     }
 
     pub async fn set_peering(&self, is_enabled: bool) -> Result<(), ApiError> {
@@ -147,6 +164,10 @@ impl ApiClient {
         self.get_json("/v1/matches").await
     }
 
+    pub async fn list_match_figures(&self) -> Result<Vec<crate::MatchFigures>, ApiError> {
+        self.get_json("/v1/match-figures").await
+    }
+
     /// Returns the totals of the current match, indexed by cell.
     pub async fn list_request_counts(&self) -> Result<Vec<xorcast_proto::RequestCounts>, ApiError> {
         self.get_json("/v1/request-counts").await
@@ -192,9 +213,15 @@ impl ApiClient {
     /// Returns the dashboard's HTML, after one attempt at each replica. A replica without a majority also has a page,
     /// but its state is frozen, so it answers only if no other is ready.
     pub async fn get_dashboard_page(&self) -> Result<String, ApiError> {
+        self.query_dashboard_page("").await
+    }
+
+    /// Like [`Self::get_dashboard_page`], with the percent-encoded `query` of the page's URL.
+    pub async fn query_dashboard_page(&self, query: &str) -> Result<String, ApiError> {
         self.prefer_ready_replica().await;
+        let path = format!("{}?{query}", crate::DASHBOARD_PATH);
         let client = self.clone().with_retry_timeout(Duration::ZERO);
-        Ok(client.send_with_failover(Method::GET, crate::DASHBOARD_PATH, |request| request).await?.text().await?)
+        Ok(client.send_with_failover(Method::GET, &path, |request| request).await?.text().await?)
     }
 
     /// Returns the committed records of `phone`, or `None` if it is not enrolled. The read is linearizable.

@@ -7,7 +7,7 @@
 mod endpoints;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
@@ -30,6 +30,17 @@ const MIN_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_PROBE_TIMEOUT: Duration = Duration::from_secs(16);
 /// Limit on the wait for a response from a replica that answers probes. It covers the largest body at 1 Mbit/s.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
+
+const UNCONFIRMED_WARNING: &str = "the write is in effect, but unconfirmed: neither an origin's archive nor every replica has \
+    it yet, so a power failure or a restore can lose it; `xorcast status` names the servers to start";
+
+#[derive(Debug, thiserror::Error)]
+pub enum PhaseError {
+    #[error(transparent)]
+    Api(#[from] ApiError),
+    #[error("the phase is now closed, and not yet placement: the cluster is still {0}")]
+    OnlyClosed(String),
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum ApiError {
@@ -63,6 +74,7 @@ pub struct ApiClient {
     token: Arc<str>,
     preferred_index: Arc<AtomicUsize>,
     probe_timeout_s: Arc<AtomicU64>,
+    has_unconfirmed_write: Arc<AtomicBool>,
     retry_timeout: Duration,
     wait_timeout: Duration,
     allows_single_copy: bool,
@@ -79,6 +91,7 @@ impl ApiClient {
             token: token.trim().into(),
             preferred_index: Arc::default(),
             probe_timeout_s: Arc::new(MIN_PROBE_TIMEOUT.as_secs().into()),
+            has_unconfirmed_write: Arc::default(),
             retry_timeout: DEFAULT_RETRY_TIMEOUT,
             wait_timeout: DEFAULT_WAIT_TIMEOUT,
             allows_single_copy: false,
@@ -110,6 +123,11 @@ impl ApiClient {
 
     pub fn with_overrides(self, overrides: crate::Overrides) -> Self {
         Self { overrides, ..self }
+    }
+
+    /// Returns a warning if a write of this client, or of a clone, was answered as unconfirmed.
+    pub fn get_confirmation_warning(&self) -> Option<&'static str> {
+        self.has_unconfirmed_write.load(Ordering::Relaxed).then_some(UNCONFIRMED_WARNING)
     }
 
     async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ApiError> {
@@ -185,7 +203,7 @@ impl ApiClient {
     async fn send_with_probes(&self, index: usize, request: RequestBuilder) -> Result<Response, ApiError> {
         let (start_time, timeout) = (Instant::now(), Duration::from_secs(self.probe_timeout_s.load(Ordering::Relaxed)));
         let (result, next_timeout) = tokio::select! {
-            result = send_and_buffer(request) => {
+            result = send_and_buffer(request, &self.has_unconfirmed_write) => {
                 let is_fast = result.is_ok() && start_time.elapsed() < MIN_PROBE_TIMEOUT / 4;
                 (result, if is_fast { MIN_PROBE_TIMEOUT } else { timeout })
             }
@@ -224,13 +242,11 @@ impl Drop for Attempt<'_> {
 }
 
 /// Also reads the body, so that the failover covers a replica that fails in the middle of its response.
-async fn send_and_buffer(request: RequestBuilder) -> Result<Response, ApiError> {
+async fn send_and_buffer(request: RequestBuilder, has_unconfirmed_write: &AtomicBool) -> Result<Response, ApiError> {
     let response = send_once(request).await?;
     if response.headers().get(CONFIRMED_HEADER).is_some_and(|value| value == "false") {
-        tracing::warn!(
-            "the write is in effect, but unconfirmed: neither an origin's archive nor every replica has it yet, so a \
-             power failure or a restore can lose it; `xorcast status` names the servers to start"
-        );
+        has_unconfirmed_write.store(true, Ordering::Relaxed);
+        tracing::warn!("{UNCONFIRMED_WARNING}");
     }
     Ok(axum::http::Response::new(response.bytes().await?).into())
 }

@@ -93,6 +93,7 @@ impl VenueState {
     /// Ends the current match. If it had a viewer, new phones may take the roles of the phones that missed it.
     pub(super) fn end_match(&mut self) {
         let period = self.get_attendance_period();
+        self.store_match_figures();
         self.totals.end_match();
         if self.get_attendance_period() != period {
             let connections = &self.attendance.connections;

@@ -132,6 +132,10 @@ impl Demand {
         }
     }
 
+    pub(super) fn get_last_viewer_time(&self) -> Option<Timestamp> {
+        self.last_viewer_at
+    }
+
     pub(super) fn count_viewers(&self) -> u64 {
         self.tally.total_count
     }

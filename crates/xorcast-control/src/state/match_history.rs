@@ -1,5 +1,7 @@
 //! The viewer counts of the matches that have ended, and the listings of any match's counts.
 
+pub(super) mod figures;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 

@@ -9,6 +9,7 @@ use xorcast_proto::{CellId, DurationHistogram, ReplicaIndex, RequestCounts, Time
 
 use super::VenueState;
 use super::demand::Demand;
+use super::match_history::figures::PastFigures;
 use super::match_history::{MatchHistory, MatchRecord};
 use crate::AnonymousReport;
 
@@ -35,6 +36,8 @@ pub(super) struct RequestTotals {
     report_tags: [FxHashSet<u64>; 2],
     pub(super) demand: Demand,
     pub(super) history: MatchHistory,
+    #[serde(default)]
+    pub(super) past_figures: PastFigures,
     /// When the last match ended. An earlier request does not count in the current one.
     pub(super) match_ended_at: Timestamp,
 }
@@ -89,6 +92,11 @@ impl VenueState {
     pub fn list_cell_totals(&self, cell_count: u32) -> Vec<RequestCounts> {
         let by_cell = &self.totals.current_match.by_cell;
         (0..cell_count).map(|cell| by_cell.get(&CellId(cell)).cloned().unwrap_or_default()).collect()
+    }
+
+    /// Returns the current match's totals of each cell that has a request.
+    pub(super) fn get_cell_totals(&self) -> &BTreeMap<CellId, RequestCounts> {
+        &self.totals.current_match.by_cell
     }
 
     /// Returns the waits of the current match's abandoned requests.

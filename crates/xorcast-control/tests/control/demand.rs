@@ -221,3 +221,28 @@ fn only_a_new_clip_is_popular_after_a_restore() {
     assert_share(&state, "1", 0.0..1e-9);
     assert_share(&state, "2", 0.0..1e-9);
 }
+
+#[test]
+fn figures_of_the_latest_matches_survive_a_snapshot_and_a_restore() {
+    let mut state = start_match();
+    for index in 0..203 {
+        add_viewers(&mut state, index, 100 * index..100 * index + 100, "0");
+        state.apply(&Command::SetPhase(Phase::Placement));
+        state.apply(&Command::SetPhase(Phase::Live));
+    }
+    add_viewers(&mut state, 300, 30_000..30_001, "1");
+    let figures = state.list_match_figures();
+    let summarize =
+        |index: usize| (figures[index].number, figures[index].has_ended, figures[index].counts.refused_count);
+    assert_eq!(
+        (figures.len(), [0, 199, 200].map(summarize)),
+        (201, [(4, true, 100), (203, true, 100), (204, false, 1)])
+    );
+    let clips = &figures[0].most_requested_clips;
+    assert_eq!((clips.len(), clips[0].clip_id.as_str(), clips[0].outcomes.refused_count), (10, "0", 10));
+
+    let mut restored: VenueState = xorcast_control::decode_stored(&xorcast_control::encode_stored(&state)).unwrap();
+    restored.apply(&Command::Restore { restored_at: Timestamp(1), now: Timestamp(1) });
+    restored.apply(&Command::ConfirmRestore);
+    assert_eq!(restored.list_match_figures(), figures);
+}

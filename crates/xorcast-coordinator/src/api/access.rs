@@ -99,7 +99,7 @@ pub async fn check_access(
 }
 
 /// Uses the committed keys, although the replica may not have restarted with them yet.
-fn authenticate_token(context: &Context, headers: &HeaderMap) -> Result<Claims, HttpError> {
+pub fn authenticate_token(context: &Context, headers: &HeaderMap) -> Result<Claims, HttpError> {
     let config = context.get_committed_config().map_err(HttpError::for_unavailable_service)?;
     let is_clock_ahead = !context.clock_state.borrow().get_possible_lead().is_zero();
     let result = match config.trust.token_key == context.config.trust.token_key && !is_clock_ahead {

@@ -81,6 +81,7 @@ fn build_router(context: Arc<Context>) -> Router {
         ("/v1/placement", get(status::get_placement_progress), View, Linearizable),
         ("/v1/demand", get(requests::list_demand), View, Linearizable),
         ("/v1/matches", get(requests::list_matches), View, Linearizable),
+        ("/v1/match-figures", get(requests::list_match_figures), View, Linearizable),
         ("/v1/request-counts", omit_endpoint(routing::get(requests::list_request_counts)), View, Linearizable),
         ("/v1/clips", get(catalog::list_clips), View, Linearizable),
         ("/v1/clips", post(catalog::publish_clips), Edit, Linearizable),
@@ -142,6 +143,10 @@ fn build_router(context: Arc<Context>) -> Router {
         async move |State(context): State<Arc<Context>>| axum::Json(build_document(&context.get_latest_config()));
     router
         .route(OPENAPI_PATH, routing::get(get_document))
+        .nest(
+            &[xorcast_api::DASHBOARD_PATH, xorcast_api::EDITING_PATH].concat(),
+            dashboard::build_editing_routes(context.clone()),
+        )
         .layer(from_fn_with_state(context.clone(), classify_connection))
         .layer(axum::middleware::from_fn(dashboard::accept_basic_authentication))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))

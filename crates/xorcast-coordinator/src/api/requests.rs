@@ -1,9 +1,9 @@
 //! Handlers for the committed statistics of requests, and for the cells' forecasts of them.
 
 use axum::Json;
-use axum::extract::{Query, State};
+use axum::extract::{Query, RawQuery, State};
 use axum::http::StatusCode;
-use xorcast_api::{CellForecast, ClipDemand, DemandQuery, MatchSummary};
+use xorcast_api::{CellForecast, ClipDemand, DemandQuery, MatchFigures, MatchSummary};
 use xorcast_control::Command;
 use xorcast_proto::RequestCounts;
 
@@ -26,7 +26,19 @@ pub async fn list_matches(State(context): ContextState) -> JsonResult<Vec<MatchS
     query_state(context, |_, state| state.list_matches()).await
 }
 
-pub async fn list_request_counts(State(context): ContextState) -> JsonResult<Vec<RequestCounts>> {
+pub async fn list_match_figures(State(context): ContextState) -> JsonResult<Vec<MatchFigures>> {
+    query_state(context, |_, state| state.list_match_figures()).await
+}
+
+pub async fn list_request_counts(
+    State(context): ContextState,
+    RawQuery(query): RawQuery,
+) -> JsonResult<Vec<RequestCounts>> {
+    if query.is_some_and(|query| query.split('&').any(|parameter| parameter.starts_with("match="))) {
+        return Err(HttpError::for_invalid_input(
+            "the counts are those of the current match; /v1/match-figures has the earlier ones",
+        ));
+    }
     query_state(context, |context, state| state.list_cell_totals(context.config.venue.cell_count)).await
 }
 

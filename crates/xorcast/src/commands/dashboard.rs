@@ -24,7 +24,7 @@ pub fn run(Arguments { port, api }: Arguments) -> anyhow::Result<()> {
     let (config, token) = api.load_credentials()?;
     let client = ApiClient::for_cluster(&config, &token)?;
     block_on(async {
-        let proxy = DashboardProxy::start(client, port).await?;
+        let proxy = DashboardProxy::start(client, config.clone(), port).await?;
         let url = proxy.get_url();
         api.print_result(&json!({ "url": url }), |_| format!("The dashboard is at {url} until you press Ctrl-C."))?;
         tokio::select! {
@@ -48,7 +48,7 @@ async fn follow_credentials(
                 if loaded.0.is_superseded_by(&config) { config.clone() } else { loaded.0.clone() }
             }
         };
-        proxy.replace_client(ApiClient::for_cluster(&config, &loaded.1)?);
+        proxy.replace_client(ApiClient::for_cluster(&config, &loaded.1)?, config.clone());
     }
 }
 

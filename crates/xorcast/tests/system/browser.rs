@@ -117,6 +117,30 @@ impl Browser {
         self.send_command("/actions", json!({ "actions": [source] })).await.map(drop)
     }
 
+    async fn send_element_command(&self, selector: &str, command: &str, body: Value) -> Result<()> {
+        let element = self.send_command("/element", json!({ "using": "css selector", "value": selector })).await?;
+        let id = element.as_object().and_then(|element| element.values().next()?.as_str()).context("no element ID")?;
+        self.send_command(&format!("/element/{id}/{command}"), body).await.map(drop)
+    }
+
+    /// Unlike a tap, this waits for a navigation, and does not depend on the layout.
+    pub async fn click_element(&self, selector: &str) -> Result<()> {
+        let is_present =
+            async || Ok(self.evaluate_expression(&format!("!!document.querySelector({selector:?})")).await? == true);
+        wait_until(selector, TIMEOUT, is_present).await?;
+        let url = self.evaluate_expression(&format!("document.querySelector({selector:?}).href")).await?;
+        match url.as_str() {
+            Some(url) => self.open_url(url).await,
+            None => self.evaluate_expression(&format!("document.querySelector({selector:?}).click()")).await.map(drop),
+        }
+    }
+
+    /// Replaces the text of a field, or the path of a file field. `text` can contain code points for special keys.
+    pub async fn enter_text(&self, selector: &str, text: &str) -> Result<()> {
+        self.send_element_command(selector, "clear", json!({})).await?;
+        self.send_element_command(selector, "value", json!({ "text": text })).await
+    }
+
     /// Fails if the console has a warning or an error, such as a blocked resource.
     pub async fn check_console(&self) -> Result<()> {
         let messages = self.send_command("/se/log", json!({ "type": "browser" })).await?;

@@ -14,7 +14,7 @@ use xorcast_proto::{PhoneId, VenueParameters};
 use crate::browser::Browser;
 use crate::{XORCAST, acquire_cluster_permit};
 
-const PHONE_WIDTH: u32 = 360;
+pub const PHONE_WIDTH: u32 = 360;
 const MARKUP_ID: &str = "<b>save & \"rebound\"";
 
 async fn start_cluster() -> Result<LocalCluster> {
@@ -31,7 +31,7 @@ pub fn create_clip(clip_id: &str) -> ClipContent {
 }
 
 /// Starts a cluster with two clips and one filled phone, and opens its dashboard through `xorcast dashboard`.
-async fn open_dashboard() -> Result<(LocalCluster, PhoneProcess, Child, Browser)> {
+pub async fn open_dashboard() -> Result<(LocalCluster, PhoneProcess, Child, Browser)> {
     let cluster = start_cluster().await?;
     cluster.operator.publish_clips(["goal", MARKUP_ID].map(create_clip)).await?;
     let mut phone = cluster.start_phone(PhoneOptions::new(PhoneId(1), 30_000_000)).await?;
@@ -139,7 +139,7 @@ async fn failures_raise_alerts_with_remedies_and_totals_survive_them() -> Result
     browser.wait_for_texts(&["out of date", "The server does not answer", totals]).await
 }
 
-fn issue_token(cluster: &LocalCluster, scope: Scope) -> Token {
+pub fn issue_token(cluster: &LocalCluster, scope: Scope) -> Token {
     Token::issue(Claims::new(scope, Duration::from_secs(3600)), &cluster.setup.coordinator.token_key)
 }
 

@@ -2,6 +2,7 @@
 
 mod browser;
 mod dashboard;
+mod dashboard_editing;
 mod dashboard_page;
 mod demand;
 mod editor;

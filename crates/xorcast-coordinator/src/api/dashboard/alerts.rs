@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use xorcast_api::{Phase, Problem, Status, list_link_problems, merge_problems};
-use xorcast_control::RadioState;
+use xorcast_api::{Problem, Status, list_link_problems, merge_problems};
 use xorcast_dashboard::Severity::{Critical, Warning};
 use xorcast_dashboard::{Alert, CellView, format_count};
 use xorcast_proto::ReplicaIndex;
 
-use crate::monitor::{Observations, PlannerSample};
+use super::cell_faults::CellFault;
+use crate::monitor::Observations;
 
 /// An alert names at most this many cells.
 const MAX_NAMED_CELL_COUNT: usize = 8;
@@ -25,7 +25,7 @@ pub fn list_alerts(status: &Status, observations: &Observations, cells: &[CellVi
         alerts.push(Alert::new(Warning, summary, "Finish the upgrade. `xorcast status` lists each server's version."));
     }
     alerts.extend(list_origin_alerts(status, observations));
-    alerts.extend(list_cell_alerts(status, observations, cells));
+    alerts.extend(list_cell_alerts(cells));
     if !status.is_peering_enabled {
         alerts.push(Alert::new(
             Warning,
@@ -99,35 +99,7 @@ fn list_origin_alerts(status: &Status, observations: &Observations) -> impl Iter
     })
 }
 
-/// Returns what is wrong with a cell now. Before a match, phones are not in the venue and need no radio.
-pub fn find_cell_fault(status: &Status, planner: Option<&PlannerSample>) -> Option<CellFault> {
-    let is_radio_needed = status.phase == Phase::Live && status.is_peering_enabled;
-    match planner.map(|planner| planner.radio) {
-        None => Some(CellFault::NoPlanner),
-        Some(RadioState::Disconnected) if is_radio_needed => Some(CellFault::NoRadio),
-        Some(RadioState::Silent) if is_radio_needed => Some(CellFault::SilentRadio),
-        Some(_) => None,
-    }
-}
-
-#[derive(Clone, Copy, PartialEq)]
-pub enum CellFault {
-    NoPlanner,
-    NoRadio,
-    SilentRadio,
-}
-
-impl CellFault {
-    pub fn get_label(self) -> &'static str {
-        match self {
-            Self::NoPlanner => "no planner",
-            Self::NoRadio => "no radio",
-            Self::SilentRadio => "radio silent",
-        }
-    }
-}
-
-fn list_cell_alerts(status: &Status, observations: &Observations, cells: &[CellView]) -> Vec<Alert> {
+fn list_cell_alerts(cells: &[CellView]) -> Vec<Alert> {
     let faults = [
         (
             CellFault::SilentRadio,
@@ -142,8 +114,8 @@ fn list_cell_alerts(status: &Status, observations: &Observations, cells: &[CellV
         ),
         (CellFault::NoPlanner, "No reachable replica plans", "A takeover needs under a second. Check the replicas."),
     ];
-    let describe_fault = |(fault, summary, remedy)| {
-        let has_fault = |&cell: &usize| find_cell_fault(status, observations.get_planner(cell)) == Some(fault);
+    let describe_fault = |(fault, summary, remedy): (CellFault, _, _)| {
+        let has_fault = |&cell: &usize| cells[cell].fault == Some(fault.get_label());
         let names = format_cells((0..cells.len()).filter(has_fault))?;
         Some(Alert::new(Critical, format!("{summary} in {names}"), remedy))
     };

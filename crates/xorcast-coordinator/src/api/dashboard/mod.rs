@@ -1,28 +1,37 @@
 //! The live dashboard. It needs no majority, so it also shows an outage.
 
 mod alerts;
+mod cell_faults;
+mod matches;
 mod sampler;
 mod service_alerts;
 mod view;
 
-use axum::Json;
-use axum::extract::{Request, State};
+use std::sync::Arc;
+
+use axum::extract::{Query, Request, State};
 use axum::http::{HeaderValue, StatusCode, header};
-use axum::middleware::Next;
+use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{Html, IntoResponse, Response};
+use axum::{Json, Router};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use xorcast_api::{DASHBOARD_PATH, Phase};
-use xorcast_dashboard::{VenueView, format_count, get_content_security_policy};
+use serde::Deserialize;
+use xorcast_api::{DASHBOARD_PATH, Phase, build_editing_router, build_page_headers};
+use xorcast_dashboard::{VenueView, format_count, render_editor_page, render_matches_page};
 
 use self::alerts::list_alerts;
+use self::matches::describe_match;
 use self::sampler::collect_own_statistics;
 pub use self::sampler::{STATISTICS_PATH, sample_cluster};
 use self::service_alerts::{find_abandonment_alert, find_readiness_alert, find_refusal_alert};
 use self::view::{
     describe_cells, describe_clips, describe_origins, describe_placement, describe_readiness, describe_replicas,
 };
+use super::access::authenticate_token;
+use super::error::HttpError;
 use super::handler::ContextState;
 use super::status::{build_status, get_cached_progress, get_cached_readiness};
+use crate::context::Context;
 use crate::monitor::ReplicaStatistics;
 
 /// Lets a browser present a token as the password of HTTP Basic authentication. It applies to the dashboard only,
@@ -52,7 +61,41 @@ pub async fn get_statistics(State(context): ContextState) -> Json<ReplicaStatist
     Json(collect_own_statistics(&context))
 }
 
-pub async fn get_page(State(context): ContextState) -> Response {
+/// The routes call the API as a client, which checks each token again. The check here keeps strangers from causing those calls.
+pub fn build_editing_routes(context: Arc<Context>) -> Router<Arc<Context>> {
+    let require_token = async |State(context): ContextState, request: Request, next: Next| {
+        authenticate_token(&context, request.headers())?;
+        Ok::<_, HttpError>(next.run(request).await)
+    };
+    let token_layer = from_fn_with_state(context.clone(), require_token);
+    build_editing_router(move || context.get_latest_config()).route_layer(token_layer)
+}
+
+/// The numbers are text, so that the page can answer a typing error.
+#[derive(Deserialize)]
+pub struct PageQuery {
+    view: Option<String>,
+    #[serde(rename = "match")]
+    match_number: Option<String>,
+    baseline: Option<String>,
+    cell: Option<String>,
+    channel: Option<String>,
+}
+
+pub async fn get_page(State(context): ContextState, Query(query): Query<PageQuery>) -> Response {
+    let page = match query.view.as_deref() {
+        Some("edit") => render_editor_page(),
+        Some("matches") => {
+            let figures = context.venue.read_state().list_match_figures();
+            let matches = Vec::from_iter(figures.into_iter().map(describe_match));
+            render_matches_page(&matches, [query.match_number.as_deref(), query.baseline.as_deref()])
+        }
+        _ => build_live_view(context, query).await.render_page(),
+    };
+    (build_page_headers(), Html(page)).into_response()
+}
+
+async fn build_live_view(context: Arc<Context>, query: PageQuery) -> VenueView {
     let (status, parameters, monitor) = (build_status(&context), &context.get_parameters(), &context.monitor);
     let progress = get_cached_progress(&context).await;
     let readiness = if status.phase == Phase::Placement { Some(get_cached_readiness(&context).await) } else { None };
@@ -61,13 +104,13 @@ pub async fn get_page(State(context): ContextState) -> Response {
         (state.list_cell_totals(parameters.cell_count), describe_clips(&state))
     };
     let observations = monitor.observations.lock();
-    let cells = describe_cells(cell_totals, &status, &observations);
+    let cells = describe_cells(cell_totals, &status, parameters.bus_mbit_s > 0.0, &observations);
     let intervals = observations.history.list_intervals();
     let mut alerts = list_alerts(&status, &observations, &cells);
     alerts.extend(find_refusal_alert(&cells, &intervals));
     alerts.extend(find_abandonment_alert(&cells));
     alerts.extend(find_readiness_alert(&status, readiness.as_ref().and_then(Option::as_deref)));
-    let view = VenueView {
+    VenueView {
         title: "Live dashboard".to_owned(),
         badges: vec![
             format!("phase: {}", status.phase.as_str()),
@@ -82,15 +125,14 @@ pub async fn get_page(State(context): ContextState) -> Response {
         exact_startups_s: None,
         cells,
         clips,
+        channels: None,
+        cell_query: query.cell,
+        channel_query: query.channel,
         intervals,
         tables: vec![
             ("Placement", progress.map(|progress| describe_placement(&progress, &status)).unwrap_or_default()),
             ("Replicas", describe_replicas(&observations)),
             ("Origins", describe_origins(&observations)),
         ],
-    };
-    drop(observations);
-    let headers =
-        [(header::CACHE_CONTROL, "no-store"), (header::CONTENT_SECURITY_POLICY, get_content_security_policy())];
-    (headers, Html(view.render_page())).into_response()
+    }
 }

@@ -32,6 +32,8 @@ fn describe_planner(statistics: &CellStatistics) -> Option<PlannerSample> {
         open_request_count: planner.open_request_count as u64,
         bus_mbit_s: planner.bus_mbit_s,
         radio: statistics.radio,
+        loss_share: 1.0 - planner.delivery_ratio,
+        shed_share: statistics.shed_share,
     })
 }
 

@@ -7,7 +7,7 @@ use xorcast_dashboard::{
     format_share,
 };
 
-use super::alerts::{CellFault, find_cell_fault};
+use super::cell_faults::{CellFault, find_cell_fault};
 use crate::monitor::{Observations, ReplicaStatistics};
 
 /// A cell is ready if its sharers can rebuild the clips of this share of the forecast requests.
@@ -17,9 +17,16 @@ pub fn is_cell_ready(cell: &CellReadiness) -> bool {
     cell.at_forecast_refusals.rebuildable_request_share >= READY_REQUEST_SHARE
 }
 
-pub fn describe_cells(totals: Vec<RequestCounts>, status: &Status, observations: &Observations) -> Vec<CellView> {
+pub fn describe_cells(
+    totals: Vec<RequestCounts>,
+    status: &Status,
+    has_radio: bool,
+    observations: &Observations,
+) -> Vec<CellView> {
     let describe_cell = |(cell, counts)| {
         let planner = observations.get_planner(cell);
+        let fault = find_cell_fault(status, has_radio, planner);
+        let cause = fault.map(|fault| Row::with_text("Fault", fault.get_cause()));
         let details = planner.map(|planner| {
             vec![
                 Row::with_text("Open requests", format_count(planner.open_request_count)),
@@ -31,8 +38,8 @@ pub fn describe_cells(totals: Vec<RequestCounts>, status: &Status, observations:
             counts,
             exact_startups_s: None,
             phones: planner.map(|planner| planner.phones).unwrap_or_default(),
-            fault: find_cell_fault(status, planner).map(CellFault::get_label),
-            details: details.unwrap_or_default(),
+            fault: fault.map(CellFault::get_label),
+            details: cause.into_iter().chain(details.unwrap_or_default()).collect(),
         }
     };
     totals.into_iter().enumerate().map(describe_cell).collect()
@@ -42,7 +49,8 @@ pub fn describe_clips(state: &VenueState) -> Vec<ClipView> {
     let describe_clip = |(clip_id, counts): (&String, &RequestCounts)| {
         let share = format!("{:.2}%", 100.0 * state.estimate_demand_share(clip_id));
         let details = vec![Row::with_text("Expected share of the next requests", share)];
-        ClipView { clip_id: clip_id.clone(), counts: counts.clone(), exact_startups_s: None, details }
+        let title = state.get_clip_title(clip_id).map(str::to_owned);
+        ClipView { clip_id: clip_id.clone(), title, counts: counts.clone(), exact_startups_s: None, details }
     };
     state.get_clip_totals().iter().map(describe_clip).collect()
 }

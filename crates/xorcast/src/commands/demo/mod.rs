@@ -57,8 +57,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         RunOptions { scheme, trace_frames: true, tolerates_exits: keeps_running, ..harness.build_options(output)? };
     run_with_progress(options.progress.subscribe(), async {
         let mut run = Run::start(workload.clone(), options).await?;
-        let dashboard = xorcast_api::DashboardProxy::start(run.cluster.operator.api.clone(), 0).await?;
-        println!("Dashboard: {}\n", dashboard.get_url());
+        let dashboard =
+            xorcast_api::DashboardProxy::start(run.cluster.operator.api.clone(), run.cluster.setup.config.clone(), 0)
+                .await?;
+        let token_path = xorcast_net::SecretFile::OperatorToken.get_path(&run.cluster.get_config_path());
+        println!(
+            "Dashboard: {}\nTo edit there, sign in with the text of {}\n",
+            dashboard.get_url(),
+            token_path.display()
+        );
         let feed = match videos {
             Some(videos) => Some(videos.start_feed(&run.cluster, &workload).await?),
             None => None,

@@ -1,0 +1,125 @@
+//! The routes that the dashboard's editor page calls. A replica and `xorcast dashboard` serve the same ones.
+//!
+//! They have no authority of their own: each calls the HTTP API with the request's bearer token. A browser adds that
+//! header to no request by itself, and lets another site set it only after a CORS preflight, which no route answers.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use axum::http::{StatusCode, header};
+use axum::routing::{get, post, put};
+use axum::{Json, Router};
+use serde::{Deserialize, Serialize};
+use xorcast_net::{ClusterConfig, Scope, Token, TokenError};
+
+use super::error::EditingError;
+use super::upload::{check_upload, forward_upload};
+use crate::{ApiClient, Clip, ClipDetails, ClipUpdate, Phase};
+
+/// Where the routes are mounted, below the page's path.
+pub const EDITING_PATH: &str = "/api";
+
+type ConfigSource = Arc<dyn Fn() -> Arc<ClusterConfig> + Send + Sync>;
+/// The response to a write has its warnings.
+type WriteResult = Result<Json<Vec<&'static str>>, EditingError>;
+
+/// `get_config` returns the latest configuration of the cluster.
+pub fn build_editing_router<S>(get_config: impl Fn() -> Arc<ClusterConfig> + Send + Sync + 'static) -> Router<S> {
+    Router::new()
+        .route("/state", get(get_state))
+        .route("/title", put(set_title))
+        .route("/takedown", post(take_down_clip))
+        .route("/phase", put(set_phase))
+        .route("/upload-check", post(check_upload))
+        .route("/publications/{clip_id}", put(forward_upload))
+        .with_state(Arc::new(get_config) as ConfigSource)
+}
+
+/// A request's token, which has at least the editor's scope if it is valid. The cluster verifies it.
+pub(super) struct Caller {
+    pub(super) api: ApiClient,
+    pub(super) config: Arc<ClusterConfig>,
+    pub(super) token: Token,
+    is_operator: bool,
+}
+
+impl FromRequestParts<ConfigSource> for Caller {
+    type Rejection = EditingError;
+
+    async fn from_request_parts(request: &mut Parts, get_config: &ConfigSource) -> Result<Self, EditingError> {
+        let reject_token = |error: TokenError| EditingError::new(StatusCode::UNAUTHORIZED, error);
+        let header = request.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+        let token = header.and_then(|text| text.strip_prefix("Bearer ")).ok_or(TokenError::Missing);
+        let token = Token::from(token.map_err(reject_token)?);
+        let claims = token.read_unverified_claims().map_err(reject_token)?;
+        claims.require_scope(Scope::Editor).map_err(|error| {
+            EditingError::new(StatusCode::FORBIDDEN, format!("{error}; expected an editor or operator token"))
+        })?;
+        let config = get_config();
+        let api = ApiClient::for_cluster(&config, &token);
+        let api = api.map_err(|error| EditingError::new(StatusCode::INTERNAL_SERVER_ERROR, error))?;
+        Ok(Self { api, config, token, is_operator: claims.require_scope(Scope::Operator).is_ok() })
+    }
+}
+
+#[derive(Serialize)]
+pub(super) struct ClipRow {
+    clip_id: String,
+    title: Option<String>,
+    version: u32,
+    size_bytes: u64,
+    duration_s: Option<f64>,
+    is_embargoed: bool,
+}
+
+impl From<Clip> for ClipRow {
+    fn from(Clip { clip_id, title, version, size_bytes, duration_s, is_embargoed, .. }: Clip) -> Self {
+        Self { clip_id, title, version, size_bytes, duration_s, is_embargoed }
+    }
+}
+
+#[derive(Serialize)]
+struct EditingState {
+    phase: Phase,
+    can_change_phase: bool,
+    /// Newest first.
+    clips: Vec<ClipRow>,
+}
+
+async fn get_state(Caller { api, is_operator, .. }: Caller) -> Result<Json<EditingState>, EditingError> {
+    let mut clips = api.list_clips().await?;
+    clips.sort_by_key(|clip| Reverse(clip.content));
+    // The client stays with the replica of that linearizable read, so the phase is current too.
+    let phase = api.get_status().await?.phase;
+    Ok(Json(EditingState { phase, can_change_phase: is_operator, clips: clips.into_iter().map(Into::into).collect() }))
+}
+
+#[derive(Deserialize)]
+struct TitleChange {
+    clip_id: String,
+    version: u32,
+    title: String,
+}
+
+async fn set_title(Caller { api, .. }: Caller, Json(change): Json<TitleChange>) -> WriteResult {
+    let details = ClipDetails { title: Some(change.title), ..ClipDetails::default() };
+    api.update_clips(&[ClipUpdate { clip_id: change.clip_id, version: change.version, manifest: None, details }])
+        .await?;
+    Ok(list_warnings(&api))
+}
+
+async fn take_down_clip(Caller { api, .. }: Caller, Json(clip_id): Json<String>) -> WriteResult {
+    api.take_down_clips(&[clip_id]).await?;
+    Ok(list_warnings(&api))
+}
+
+async fn set_phase(Caller { api, .. }: Caller, Json(phase): Json<Phase>) -> WriteResult {
+    api.change_phase(phase, || ()).await?;
+    Ok(list_warnings(&api))
+}
+
+fn list_warnings(api: &ApiClient) -> Json<Vec<&'static str>> {
+    Json(Vec::from_iter(api.get_confirmation_warning()))
+}
