@@ -81,7 +81,8 @@ async fn tables_show_the_worst_first_and_their_details_survive_updates() -> Resu
     let text = browser.read_text().await?;
     assert!(!text.contains("Cells ready") && !text.contains("Refused: "), "{text}");
 
-    browser.press_keys("\u{e004}\u{e007}").await?;
+    // The three links to the dashboard's pages precede the first row.
+    browser.press_keys("\u{e004}\u{e004}\u{e004}\u{e004}\u{e007}").await?;
     let details = ["Cell 0", "Refused: the match is closed", "of 1 phones", "Cell 1"];
     browser.wait_for_texts(&details).await?;
     phone.request_clip("goal").await?;
