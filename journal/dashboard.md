@@ -54,3 +54,43 @@ past the one in use. No library was taken, because the page has no external asse
 | The row keeps its index, and the others are sorted around it | Chosen |
 
 Sticky alerts with their remedies would cover a phone's screen, so only a bar of three summaries follows the reader.
+
+## Editing in a browser
+
+`xorcast dashboard` loads the operator's token by default, and its URL was documented as read-only.
+
+| Who authorizes an edit | Result |
+| --- | --- |
+| The proxy's own token, with a CSRF token in the page | Rejected on paper: a URL that had been handed to a wall display would take down clips |
+| The Basic password or a cookie on a replica | Rejected on paper: a browser attaches both to other sites' requests, so every write would need a second check |
+| The page calls `/v1` and an origin directly | Rejected on paper: origins would need CORS, and the browser would have to trust each origin's certificate |
+| The reader enters a token, which the script sends as a bearer token to routes below the page | Chosen. The routes are API clients without authority, so the proxy and the replicas share them, with their failover |
+
+An upload is streamed to an origin, not stored on the way. An origin that fails in the middle therefore costs a repetition by the
+reader. A check precedes each upload, for the ID, the title, the size, the token and a replacement. Unlike `clip take-down`, the page does
+not take down the separate files of an HLS video from release 0.2.0; they stay in its list.
+
+## A match's figures
+
+The viewer counts are dropped beyond 200,000 clip records, which is 20 matches of a full catalog, so the figures have a list of their
+own. Keeping each cell's counts, with three histograms each, was rejected on paper: megabytes per match with 1,000 cells. A match keeps
+the venue's totals, 10 clips and 10 cells. Matches that ended under 0.4.0 have no figures.
+
+## 1,000 cells
+
+Three replicas with 1,000 cells, six phones, and Chromium at 1,400 px, all on three cores of a busy machine; one run each.
+
+| Live page | Size | Chromium's main thread per update |
+| --- | --- | --- |
+| Every cell's row and details | 1,049 kB | 203 ms |
+| The 50 worst cells and a search | 259 kB | 67 ms |
+
+Most of the rest is the bowl. Only 20 channels are listed, and a rendered page with 1,000 cells and 1,000 channels has 251 kB.
+The navigation's height exposed that an open row could move by 1 px at an update: lines were 19.6 px high, and scroll positions are
+integers. Line heights are now whole pixels.
+
+## The fan page's sharing switch
+
+The gateway could not change the consent, and apps hand its URLs to players. A bridge from the web view to the app would need code for each platform, so
+`POST /consent` exists, but only after `allow_web_consent()`. The page polls `/status` each second while it is visible: a second event
+stream would take one of the browser's six connections for good.

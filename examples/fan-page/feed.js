@@ -163,7 +163,7 @@ function removeCards(removedCards) {
     }
   }
   const clips = removedCards.filter((card) => card !== currentCard).map((card) => card.clip);
-  if (clips.length > 0 && hasFirstListing) {
+  if (clips.length > 0) {
     const subject = clips.length > 1 ? `${clips.length} clips have` : `“${clips[0].title ?? clips[0].clip_id}” has`;
     removalNotice.textContent = `${subject} been taken down.`;
     clearTimeout(removalTimer);

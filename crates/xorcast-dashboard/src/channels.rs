@@ -2,9 +2,9 @@
 
 use maud::{Markup, html};
 
-use crate::ChannelView;
 use crate::format::{format_count, format_percentage, format_value};
 use crate::search::{render_search, select_rows};
+use crate::{Alert, ChannelView, Severity};
 
 const MAX_ROW_COUNT: usize = 20;
 
@@ -18,7 +18,7 @@ impl ChannelView {
         self.booked_mbit_s / self.get_capacity_mbit_s().max(1e-3)
     }
 
-    pub fn is_overbooked(&self) -> bool {
+    fn is_overbooked(&self) -> bool {
         self.get_booked_share() > 1.0
     }
 
@@ -29,6 +29,14 @@ impl ChannelView {
             None => (self.refused_count > 0).then_some("has been full"),
         }
     }
+}
+
+pub(crate) fn find_channel_alert(channels: &[ChannelView]) -> Option<Alert> {
+    let count = channels.iter().filter(|channel| channel.is_overbooked()).count() as u64;
+    let remedy = "Accepted requests need more than these channels carry now, and can be late. Check their access points \
+                  for other traffic and interference.";
+    (count > 0)
+        .then(|| Alert::new(Severity::Warning, format!("Overbooked Wi-Fi channels: {}", format_count(count)), remedy))
 }
 
 /// Overbooked channels come first, then those with the most refusals, then the most booked ones.

@@ -9,6 +9,8 @@
  * @property {number} size_bytes
  * @property {number | null} duration_s
  * @property {boolean} is_embargoed
+ * @property {string | null} available_from
+ * @property {string | null} expires_at
  * @typedef {{phase: string, can_change_phase: boolean, clips: Clip[]}} State
  * @typedef {{text: string, warnings: string[]}} Outcome
  */
@@ -16,6 +18,7 @@
 const API_URL = `${location.origin}${location.pathname}/api`;
 const TOKEN_KEY = `token ${location.pathname}`;
 const MAX_ROW_COUNT = 50;
+const RELOAD_INTERVAL_MS = 10000;
 /** @type {Record<string, string>} The query parameter that overrides the refusal with each error code. */
 const OVERRIDES = { shorter_replacement: "allow_shorter", type_change: "allow_type_change" };
 
@@ -132,7 +135,7 @@ function askReader(question, consequence, action, answer) {
  * @returns {Promise<void>}
  */
 async function runChange(description, change) {
-  showNotice("pending", `Working: ${description}…`, []);
+  showNotice("pending", `Waiting to ${description}…`, []);
   try {
     const outcome = await change();
     if (outcome) showNotice(outcome.warnings.length ? "warning" : "good", outcome.text, outcome.warnings);
@@ -148,7 +151,8 @@ async function runChange(description, change) {
 async function loadState() {
   const requestNumber = ++stateRequestCount;
   const loadedState = await sendRequest("GET", "state");
-  if (requestNumber !== stateRequestCount) return;
+  // An unchanged list keeps its elements, and with them the focus.
+  if (requestNumber !== stateRequestCount || JSON.stringify(loadedState) === JSON.stringify(state)) return;
   state = loadedState;
   renderState();
 }
@@ -200,6 +204,14 @@ function quoteName(clip) {
 }
 
 /**
+ * @param {string} time In RFC 3339.
+ * @returns {string}
+ */
+function formatTime(time) {
+  return new Date(time).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" });
+}
+
+/**
  * @param {Clip} clip
  * @returns {DocumentFragment}
  */
@@ -209,10 +221,11 @@ function createClipRow(clip) {
   const seconds = Math.round(clip.duration_s || 0);
   const facts = [
     clip.title && clip.clip_id,
-    `version ${clip.version}`,
+    `version\u00a0${clip.version}`,
     clip.duration_s && `${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, "0")}`,
-    `${(clip.size_bytes / 1e6).toLocaleString("en", { maximumSignificantDigits: 3 })} MB`,
-    clip.is_embargoed && "embargoed",
+    `${(clip.size_bytes / 1e6).toLocaleString("en", { maximumSignificantDigits: 3 })}\u00a0MB`,
+    clip.is_embargoed && `embargoed until ${formatTime(clip.available_from || "")}`,
+    clip.expires_at && `expires ${formatTime(clip.expires_at)}`,
   ];
   findPart(".clip-title").textContent = clip.title || clip.clip_id;
   findPart(".clip-facts").textContent = facts.filter(Boolean).join(" · ");
@@ -272,6 +285,19 @@ function buildPublicationQuery() {
 }
 
 /**
+ * An origin knows the file only as the request's body, and names the options as query parameters.
+ * @param {string} message
+ * @param {File} file
+ * @returns {string}
+ */
+function translateMessage(message, file) {
+  return message
+    .replace(/(?<!")\bbody\.\w+/g, () => file.name)
+    .replace(/allow_single_copy=true/, "“Accept a single copy” under More options")
+    .replace(/(pass )?allow_(shorter|type_change)=true/, "confirm the replacement");
+}
+
+/**
  * @param {string} clipId
  * @param {File} file
  * @returns {Promise<Outcome | null>}
@@ -286,9 +312,12 @@ async function publishFile(clipId, file) {
     try {
       const { clip, warnings } = await sendRequest("PUT", `publications/${encodeURIComponent(clipId)}?${query}`, file);
       publicationForm.reset();
-      return { text: `Published ${quoteName(clip)} as version ${clip.version}`, warnings };
+      const text = `Published ${quoteName(clip)} as version ${clip.version}`;
+      return { text, warnings: warnings.map((/** @type {string} */ warning) => translateMessage(warning, file)) };
     } catch (error) {
-      if (!(error instanceof RequestError) || !OVERRIDES[error.code] || query.has(OVERRIDES[error.code])) throw error;
+      if (!(error instanceof RequestError)) throw error;
+      error.message = translateMessage(error.message, file);
+      if (!OVERRIDES[error.code] || query.has(OVERRIDES[error.code])) throw error;
       if (!(await askReader("Replace it anyway?", error.message, "Replace"))) throw error;
       query.set(OVERRIDES[error.code], "true");
     }
@@ -321,6 +350,8 @@ getElement("reload").addEventListener("click", reloadState);
 getElement("sign-out").addEventListener("click", signOut);
 getElement("notice").addEventListener("click", () => String(getSelection()) || (getElement("notice").hidden = true));
 addEventListener("beforeunload", (event) => publicationForm.inert && event.preventDefault());
+// Other editors change the clips and the phase too. A failure shows at the reader's next action.
+setInterval(() => state && !document.hidden && loadState().catch(() => {}), RELOAD_INTERVAL_MS);
 if (sessionStorage.getItem(TOKEN_KEY)) reloadState();
 
 export {};

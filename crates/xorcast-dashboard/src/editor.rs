@@ -20,7 +20,7 @@ pub fn render_editor_page() -> String {
             form.fields {
                 label {
                     "Editor or operator token"
-                    input #token type="password" required autocomplete="off" placeholder="xc1.…";
+                    input #token type="password" required autocomplete="off";
                     small { "Such as the text of " code { "secrets/editor.token" } ". Only this tab keeps it." }
                 }
                 button.primary { "Sign in" }
@@ -89,7 +89,7 @@ fn render_publication_form() -> Markup {
                         label { "Duration, if the file states none" input name="duration" placeholder="M:SS"; }
                         label.check {
                             input name="allow_single_copy" type="checkbox" value="true";
-                            span { "Publish although only one origin has the file (" code { "allow_single_copy" } ")" }
+                            span { "Accept a single copy" small { "Publishes while all but one of the origins are down." } }
                         }
                     }
                 }

@@ -32,7 +32,7 @@ type Metric = (&'static str, Unit, f64, fn(&MatchView) -> f64);
 
 const PLAYED: Metric = ("Played", Unit::Share, 1.0, |view| get_share(view, view.counts.count_played()));
 const SERVED: Metric = ("Served in the original", Unit::Share, 1.0, |view| get_share(view, view.counts.served_count));
-const METRICS: [Metric; 13] = [
+const METRICS: [Metric; 14] = [
     ("Requests", Unit::Count, 0.0, |view| (view.counts.accepted_count + view.counts.refused_count) as f64),
     ("Viewers", Unit::Count, 0.0, |view| view.viewer_count as f64),
     ("Enrolled phones", Unit::Count, 0.0, |view| view.enrolled_phone_count as f64),
@@ -45,6 +45,7 @@ const METRICS: [Metric; 13] = [
     ("Startup p99", Unit::Seconds, -1.0, |view| get_startup_s(view, 0.99)),
     ("Bytes from the cache", Unit::Share, 0.0, |view| get_byte_share(view, view.counts.source_bytes.cache)),
     ("Bytes by XOR", Unit::Share, 0.0, |view| get_byte_share(view, view.counts.source_bytes.xor)),
+    ("Bytes from peers, plain", Unit::Share, 0.0, |view| get_byte_share(view, view.counts.source_bytes.plain)),
     ("Bytes from the origin", Unit::Share, 0.0, |view| get_byte_share(view, view.counts.source_bytes.origin)),
 ];
 

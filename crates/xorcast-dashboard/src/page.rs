@@ -4,7 +4,7 @@ use maud::{Markup, Render, html};
 use xorcast_proto::SourceBytes;
 
 use crate::bowl::render_bowl;
-use crate::channels::render_channel_table;
+use crate::channels::{find_channel_alert, render_channel_table};
 use crate::document::{PageKind, render_document};
 use crate::format::{format_count, format_quantiles, format_rate, format_share, format_startups};
 use crate::histogram::render_wait_histogram;
@@ -70,7 +70,9 @@ impl VenueView {
             }
         };
         let kind = if self.is_live { PageKind::Live } else { PageKind::Report };
-        render_document(&self.title, &self.badges, kind, &self.alerts, &content)
+        let alerts =
+            Vec::from_iter(self.alerts.iter().cloned().chain(self.channels.as_deref().and_then(find_channel_alert)));
+        render_document(&self.title, &self.badges, kind, &alerts, &content)
     }
 
     fn list_figures(&self, totals: &RequestCounts) -> [Figure; 9] {

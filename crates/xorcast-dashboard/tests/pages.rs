@@ -137,7 +137,7 @@ fn live_page_of_a_large_venue_lists_the_worst_and_finds_any_cell_or_channel() {
     let page = view.render_page();
     let (cells, channels) = (list_numbers(&page, "<bdi>Cell "), list_numbers(&page, "row\">Channel "));
     assert_eq!((cells.len(), &cells[..2], channels.len(), &channels[..3]), (50, &[777, 0][..], 20, &[3, 5, 999][..]));
-    assert!(page.contains("Cell 777: 100.0% served, no radio") && page.contains("overbooked"));
+    assert!(page.contains("Cell 777: 100.0% served, no radio") && page.contains("Overbooked Wi-Fi channels: 1<"));
     assert!(page.len() < 300_000, "{}", page.len());
 
     (view.cell_query, view.channel_query) = (Some(" 900".into()), Some("<i>".into()));

@@ -16,7 +16,7 @@ use xorcast_net::{ClusterConfig, Scope, Token, TokenError};
 
 use super::error::EditingError;
 use super::upload::{check_upload, forward_upload};
-use crate::{ApiClient, Clip, ClipDetails, ClipUpdate, Phase};
+use crate::{ApiClient, Clip, ClipDetails, ClipTime, ClipUpdate, Phase};
 
 /// Where the routes are mounted, below the page's path.
 pub const EDITING_PATH: &str = "/api";
@@ -72,11 +72,15 @@ pub(super) struct ClipRow {
     size_bytes: u64,
     duration_s: Option<f64>,
     is_embargoed: bool,
+    available_from: Option<ClipTime>,
+    expires_at: Option<ClipTime>,
 }
 
 impl From<Clip> for ClipRow {
-    fn from(Clip { clip_id, title, version, size_bytes, duration_s, is_embargoed, .. }: Clip) -> Self {
-        Self { clip_id, title, version, size_bytes, duration_s, is_embargoed }
+    fn from(clip: Clip) -> Self {
+        let Clip { clip_id, title, version, size_bytes, duration_s, is_embargoed, available_from, expires_at, .. } =
+            clip;
+        Self { clip_id, title, version, size_bytes, duration_s, is_embargoed, available_from, expires_at }
     }
 }
 
