@@ -14,7 +14,6 @@ The testers' scripts that these files mention are not in the repository.
 - [The playlist of an MPEG-TS clip from an earlier release is partly an estimate during the download](bugs/earlier-transport-stream-estimate.md)
 - [Requests that are accepted during the fill in `placement` can be late](bugs/fills-delay-accepted-requests.md)
 - [A seek in an MPEG-TS clip with open groups of pictures hangs](bugs/open-gop-seek-hangs.md)
-- [Overdue requests of slow phones make every cell refuse](bugs/overdue-request-blocks-admission.md)
 - [A phone's own fill makes its accepted request late](bugs/own-fill-delays-request.md)
 - [Relays with slow transmitters make requests late](bugs/relay-with-slow-radio.md)
 - [Slow and damaged storage can still be accepted as a cache hit](bugs/slow-cache-check-without-readmission.md)
@@ -42,6 +41,7 @@ The manual states these, and their tests keep their assertions.
 
 ## Fixed
 
+- [Overdue requests of slow phones make every cell refuse](bugs/overdue-request-blocks-admission.md)
 - [The origin sent wrong symbols to placement's relays, and its pacer panicked](bugs/relay-fetch-bypasses-read-ahead.md)
 - [A phone crashed while it started a name lookup](bugs/detached-thread-crash.md)
 - [Poster reads make an accepted request late](bugs/posters-delay-accepted-request.md)

@@ -18,6 +18,9 @@ pub struct Demand {
     pub time_left_s: f64,
     /// The reserve for a stall of the radio, which follows `time_left_s`. The origin can use it.
     pub radio_reserve_s: f64,
+    /// Extends the origin's time while the request is overdue or its fetches deliver nothing, and is otherwise 0.
+    /// Its booked rate thus stays that of a new request, instead of growing towards its deadline.
+    pub fetch_delay_s: f64,
     /// Time until a player needs the segment; at most `time_left_s`. Only the planner's preferences depend on it.
     pub due_in_s: f64,
     pub piece_count: f64,
@@ -97,7 +100,7 @@ impl Demand {
 
     /// Returns the time in which the origin can send the pieces.
     pub fn get_origin_time_s(&self) -> f64 {
-        get_origin_time_s(self.time_left_s + self.radio_reserve_s)
+        get_origin_time_s(self.time_left_s + self.radio_reserve_s + self.fetch_delay_s)
     }
 
     /// Returns the part of `shortfall` that reaches the receiver through another phone and the bus.

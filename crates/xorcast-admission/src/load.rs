@@ -111,12 +111,14 @@ impl Envelope {
         let to_bytes = |piece_rate: f64| (piece_rate * self.piece_bytes) as u64;
         // The lowest constant rate that finishes every prefix of the schedule in time.
         let measure_rate = |schedule: &[Work], count_pieces: fn(&Work) -> f64| {
-            let mut total_count = 0.0;
-            let measure_prefix = |(work, demand): (&Work, &Demand)| {
-                total_count += count_pieces(work);
-                total_count / demand.get_origin_time_s()
-            };
-            schedule.iter().zip(demands).map(measure_prefix).fold(0.0, f64::max)
+            // Delayed fetches have their own prefixes, so that another request's early deadline does not apply to them.
+            let mut prefixes = [(0.0, 0.0_f64); 2];
+            for (work, demand) in schedule.iter().zip(demands) {
+                let (total_count, rate) = &mut prefixes[usize::from(demand.fetch_delay_s > 0.0)];
+                *total_count += count_pieces(work);
+                *rate = rate.max(*total_count / demand.get_origin_time_s());
+            }
+            prefixes[0].1 + prefixes[1].1
         };
         let moving_share = state.conditions.moving_share;
         let measure_largest = |count_pieces: fn(&Demand) -> f64| {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use xorcast_coding::VerifyingKey;
+use xorcast_proto::timing::{OVERDUE_DELAY, OVERDUE_MARGIN};
 use xorcast_proto::{
     FetchAuthorization, FetchId, FetchQuery, FetchRejection, FillGrant, GrantSerial, Hash, OriginRequest, PhoneId,
     Priority, RequestSerial, Signed, Timestamp,
@@ -54,9 +55,22 @@ pub(crate) struct Permission {
     pub deadline: Timestamp,
     /// A transfer must start by then.
     pub expires_at: Timestamp,
+    /// When an acceptance loses its rank. The planner ranks the grants of overdue requests itself.
+    overdue_at: Option<Timestamp>,
 }
 
 impl Permission {
+    pub fn is_demotion_due(&self, now: Timestamp) -> bool {
+        self.priority == Priority::Rescue && self.overdue_at.is_some_and(|time| time < now)
+    }
+
+    /// An overdue request can have lost its booking, so it must not delay those that can still meet their deadlines.
+    pub fn demote_if_overdue(&mut self, now: Timestamp) {
+        if self.is_demotion_due(now) {
+            (self.deadline, self.overdue_at) = (self.deadline + OVERDUE_DELAY, None);
+        }
+    }
+
     pub fn is_acceptance(&self) -> bool {
         matches!(self.key.id, AllowanceId::Acceptance(_))
     }
@@ -102,7 +116,7 @@ impl VerifiedFill {
         let key = AllowanceKey { phone: EDITOR_PHONE_ID, id: AllowanceId::Download, is_for_hashes: false };
         let expires_at = now + DOWNLOAD_START_TIMEOUT;
         Self {
-            permission: Permission { key, priority: Priority::Fill, deadline: now, expires_at },
+            permission: Permission { key, priority: Priority::Fill, deadline: now, expires_at, overdue_at: None },
             byte_limit: u64::MAX,
         }
     }
@@ -137,6 +151,7 @@ fn verify_authorization(
                 priority: grant.priority,
                 deadline: grant.deadline,
                 expires_at: grant.deadline + grace_period,
+                overdue_at: None,
             };
             AuthorizedFetch {
                 permission,
@@ -157,6 +172,7 @@ fn verify_authorization(
                 priority: Priority::Rescue,
                 deadline: acceptance.deadline + delay,
                 expires_at: acceptance.get_last_deadline() + ACCEPTANCE_GRACE_PERIOD,
+                overdue_at: Some(acceptance.deadline + delay + OVERDUE_MARGIN),
             };
             AuthorizedFetch { permission, encoding_hash: acceptance.encoding_hash, piece_limit: None, query }
         }
@@ -169,6 +185,7 @@ fn verify_authorization(
                 // Seeks are served in the order of their arrival.
                 deadline: Timestamp::default(),
                 expires_at: acceptance.get_last_deadline(),
+                overdue_at: None,
             };
             AuthorizedFetch { permission, encoding_hash: acceptance.encoding_hash, piece_limit: None, query }
         }
@@ -184,7 +201,7 @@ pub fn verify_fill(
     let grant = coordinator_key.verify(grant).ok().filter(|grant| grant.phone == phone);
     let &FillGrant { byte_count, expires_at, .. } = grant.ok_or(FetchRejection::Unauthorized)?;
     let key = AllowanceKey { phone, id: AllowanceId::Fill { expires_at }, is_for_hashes: false };
-    let permission = Permission { key, priority: Priority::Fill, deadline: expires_at, expires_at };
+    let permission = Permission { key, priority: Priority::Fill, deadline: expires_at, expires_at, overdue_at: None };
     Ok(VerifiedFill { permission, byte_limit: byte_count })
 }
 

@@ -336,6 +336,7 @@ impl<S: PieceSource> Origin<S> {
                 .list_expired_keys(now)
                 .into_iter()
                 .for_each(|key| self.reject_fetch(key, FetchRejection::Expired));
+            self.queue.demote_overdue_transfers(now);
             if self.shares.is_overdue(now) {
                 self.redirect_phones();
             }

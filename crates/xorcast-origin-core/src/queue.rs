@@ -77,7 +77,10 @@ impl<C: ClipPieces> TransferQueue<C> {
     }
 
     /// `key` must not be in the queue.
-    pub fn insert(&mut self, now: Timestamp, key: FetchKey, entry: Entry<C>) {
+    pub fn insert(&mut self, now: Timestamp, key: FetchKey, mut entry: Entry<C>) {
+        if let Entry::Ready(transfer) = &mut entry {
+            transfer.permission.demote_if_overdue(now);
+        }
         let is_fill = matches!(&entry, Entry::Ready(transfer) if transfer.is_fill());
         let state = self.connections.entry(key.0).or_insert_with(|| Connection {
             entries: FxHashMap::default(),
@@ -171,10 +174,24 @@ impl<C: ClipPieces> TransferQueue<C> {
         ids.map(|&id| (connection, id)).collect()
     }
 
+    /// Ranks the transfers again whose requests have become overdue.
+    pub fn demote_overdue_transfers(&mut self, now: Timestamp) {
+        for key in self.list_transfer_keys(|transfer| transfer.permission.is_demotion_due(now)) {
+            let last_sent_at = self.connections[&key.0].last_sent_at;
+            let entry = self.remove(key).expect("the key has just been listed");
+            self.insert(now, key, entry);
+            self.connections.entry(key.0).and_modify(|state| state.last_sent_at = last_sent_at);
+        }
+    }
+
     pub fn list_expired_keys(&self, now: Timestamp) -> Vec<FetchKey> {
-        let is_expired = |entry: &Entry<C>| matches!(entry, Entry::Ready(transfer) if transfer.is_expired(now));
+        self.list_transfer_keys(|transfer| transfer.is_expired(now))
+    }
+
+    fn list_transfer_keys(&self, predicate: impl Fn(&Transfer<C>) -> bool) -> Vec<FetchKey> {
+        let is_listed = |entry: &Entry<C>| matches!(entry, Entry::Ready(transfer) if predicate(transfer));
         let keys = self.connections.iter().flat_map(|(&connection, state)| {
-            state.entries.iter().filter(|(_, (_, entry))| is_expired(entry)).map(move |(&id, _)| (connection, id))
+            state.entries.iter().filter(|(_, (_, entry))| is_listed(entry)).map(move |(&id, _)| (connection, id))
         });
         keys.collect()
     }

@@ -34,6 +34,16 @@ impl Cell {
             .max(MIN_MEASURED_RATIO * 2.0)
     }
 
+    /// Like [`Self::list_demands`], for admission, which counts no work of the requests that have lost their booking.
+    pub fn list_booked_demands(
+        &self,
+        clock: &BusClock,
+        now: Timestamp,
+        is_included: impl Fn(RequestSlot) -> bool,
+    ) -> Vec<Demand> {
+        self.list_demands(clock, now, |slot| is_included(slot) && self.requests[slot].is_booked(now))
+    }
+
     /// Returns the demands of the incomplete segments in deadline order, for a schedule that is planned at `now`.
     /// A request for which `is_included` is false keeps its position, but has no work and shares none.
     pub fn list_demands(
@@ -71,6 +81,10 @@ impl Cell {
             // A phone that never has a bus could not measure its link without an acceptance.
             let is_link_limit_known =
                 link.piece_rate.is_some() || (!is_bus_usable && self.is_on_bus(request) && !request.is_active());
+            let elapsed_s =
+                self.parameters.deadline_s - request.get_next_deadline().seconds_since(now - request.silence_shift);
+            let fetch_delay_s =
+                f64::from(request.is_overdue(now) || request.is_fetch_stalled(now)) * elapsed_s.max(0.0);
             let states = segments.map(|segment| (segment, &request.segments[segment]));
             for (segment, state) in states.filter(|(_, state)| state.reported_deficit > 0) {
                 let piece_count = request.estimate_remaining(segment);
@@ -84,6 +98,7 @@ impl Cell {
                     flow: if self.is_multicast() { request.clip } else { slot } * MAX_SEGMENTS + segment,
                     time_left_s,
                     radio_reserve_s: (request.stall_reserve.as_secs_f64() - self.parameters.tolerated_stall_s).max(0.0),
+                    fetch_delay_s,
                     due_in_s: state
                         .start_time
                         .map_or(time_left_s, get_due_in_s)

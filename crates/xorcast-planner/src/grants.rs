@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use xorcast_admission::HEADROOM;
+use xorcast_proto::timing::OVERDUE_DELAY;
 use xorcast_proto::{Grant, GrantSerial, Priority, RELAY_BUFFER_PIECES, Timestamp};
 
 use crate::cell::Cell;
@@ -296,6 +297,10 @@ impl GrantIssuer {
             // So the cells that refuse the most get the spare capacity first.
             Class::Spare => (Priority::Spare, now + PREEMPTIBLE_LIFETIME.mul_f64((1.0 - cell.refused_share).max(0.5))),
         };
+        if priority == Priority::Rescue {
+            cell.requests[slot].fetch_awaited_since.get_or_insert(now);
+        }
+        let is_overdue = priority == Priority::Rescue && cell.requests[slot].is_overdue(now);
         self.next_serial += 1;
         cell.phones.first_granted_at.get_or_insert(now);
         let grant = Grant {
@@ -305,7 +310,7 @@ impl GrantIssuer {
             encoding_hash: cell.clips[clip].encoding_hash,
             piece_count: pieces.len() as u32,
             priority,
-            deadline,
+            deadline: if is_overdue { deadline + OVERDUE_DELAY } else { deadline },
         };
         let serial = grant.serial;
         outputs.push(PlannerOutput::Grant { grant, pieces: pieces.clone() });

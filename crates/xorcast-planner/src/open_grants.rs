@@ -216,14 +216,16 @@ impl OpenGrants {
             Some(request) => {
                 request.has_failed_grant =
                     fetched.is_empty() && (request.has_failed_grant || grant.work.class == Class::Deadline);
-                request.record_fetch(grant.work.part.segment, fetched.len() as u32);
+                request.record_fetch(now, grant.work.part.segment, fetched.len() as u32);
                 unfetched.iter().for_each(|&piece| bits::insert(&mut request.unsent, piece.into()));
             }
             None => self.relays.truncate_load(serial, fetched.len()),
         }
-        if let Some(slot) = cell.find_request(grant.beneficiary).filter(|_| grant.work.class != Class::Deadline) {
-            *cell.requests[slot].allowances.get_fetch_allowance_mut(grant.request == Some(slot)) +=
-                unfetched.len() as i64;
+        let Some(slot) = cell.find_request(grant.beneficiary) else { return };
+        let beneficiary = &mut cell.requests[slot];
+        beneficiary.fetch_awaited_since.take_if(|_| !fetched.is_empty());
+        if grant.work.class != Class::Deadline {
+            *beneficiary.allowances.get_fetch_allowance_mut(grant.request == Some(slot)) += unfetched.len() as i64;
         }
     }
 

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use xorcast_proto::timing::{MAX_PROGRESS_INTERVAL, MIN_SUSPENSION, PROGRESS_INTERVAL};
+use xorcast_proto::timing::{MAX_PROGRESS_INTERVAL, MIN_SUSPENSION, OVERDUE_MARGIN, PROGRESS_INTERVAL};
 use xorcast_proto::{
     MAX_SEGMENTS, PerSegment, PhoneId, PieceIndex, PieceSet, Progress, RequestId, SEGMENT_END_TIMES,
     TYPICAL_SOURCE_PIECES, Timestamp, VenueParameters, count_code_pieces,
@@ -37,6 +37,9 @@ const AIRTIME_ALLOWANCE: f64 = 2.5;
 const GRANT_ALLOWANCE: f64 = 1.5;
 /// A file of up to 2% of a typical clip, such as a poster or a playlist, is due at once.
 const MAX_SMALL_FILE_PIECES: u32 = TYPICAL_SOURCE_PIECES.div_ceil(50) as u32;
+
+/// Fetches, or a whole request, have stalled after this long without a piece. A phone tries the origins for 1.5 s.
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Index of a request in its cell.
 pub type RequestSlot = usize;
@@ -192,6 +195,10 @@ pub struct Request {
     shared_airtime: f64,
     /// Whether a deadline grant has ended without a piece, and no later grant has delivered one.
     pub has_failed_grant: bool,
+    /// When the first deadline grant for the request, to any phone, was issued since a grant last delivered a piece.
+    pub fetch_awaited_since: Option<Timestamp>,
+    /// When a report last showed a lower deficit.
+    advanced_at: Timestamp,
     /// The senders that the phone has reported for this request. It discards their frames.
     pub reported_senders: Vec<PhoneId>,
     /// The sender of the latest transmissions, and their number since the phone last heard a frame.
@@ -280,6 +287,8 @@ impl Request {
             },
             shared_airtime: 0.0,
             has_failed_grant: false,
+            fetch_awaited_since: None,
+            advanced_at: now,
             reported_senders: Vec::new(),
             sender_run: (0, 0),
             holder_samples: HolderSamples::default(),
@@ -311,6 +320,21 @@ impl Request {
 
     pub fn get_next_deadline(&self) -> Timestamp {
         self.deadline + self.get_next_delay()
+    }
+
+    /// Returns whether the request has missed a deadline. The silence of a phone can be a suspension, which extends it.
+    pub fn is_overdue(&self, now: Timestamp) -> bool {
+        self.get_next_deadline() + self.silence_shift + OVERDUE_MARGIN < now
+    }
+
+    /// Returns whether the origin's pieces for the request have stopped, whatever the cause.
+    pub fn is_fetch_stalled(&self, now: Timestamp) -> bool {
+        self.fetch_awaited_since.is_some_and(|time| now - time >= STALL_TIMEOUT)
+    }
+
+    /// An overdue request that receives nothing has no booking. The origin serves it after all others if it recovers.
+    pub fn is_booked(&self, now: Timestamp) -> bool {
+        !self.is_overdue(now) || now - self.advanced_at < STALL_TIMEOUT
     }
 
     /// Returns whether the planner aims at the playback times of the segments.
@@ -433,7 +457,10 @@ impl Request {
     }
 
     /// Credits the pieces of an ended grant, so that a round planned before the next report does not grant them again.
-    pub fn record_fetch(&mut self, segment: usize, fetched_count: u32) {
+    pub fn record_fetch(&mut self, now: Timestamp, segment: usize, fetched_count: u32) {
+        if fetched_count > 0 {
+            self.advanced_at = now;
+        }
         let segment = &mut self.segments[segment];
         let reflected_count = fetched_count.min(segment.open_fetch_piece_count);
         segment.open_fetch_piece_count -= reflected_count;
@@ -453,6 +480,12 @@ impl Request {
         self.report_interval = (now - self.reported_at).clamp(PROGRESS_INTERVAL, MAX_PROGRESS_INTERVAL);
         self.reported_at = now;
         for (segment, report) in self.segments.iter_mut().zip(&progress.segments) {
+            if report.deficit < segment.reported_deficit {
+                self.advanced_at = now;
+            }
+            if report.open_fetch_piece_count > segment.open_fetch_piece_count {
+                self.fetch_awaited_since = None;
+            }
             segment.reported_deficit = report.deficit.min(segment.max_deficit);
             segment.open_fetch_piece_count = report.open_fetch_piece_count;
         }

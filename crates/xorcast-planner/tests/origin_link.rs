@@ -157,13 +157,29 @@ fn overdue_requests_on_slow_links_leave_the_origin_to_new_ones() {
 
 /// journal/bugs/overdue-request-blocks-admission.md
 #[test]
-#[should_panic(expected = "known bug: overdue requests block admission")]
 fn overdue_requests_without_a_link_leave_the_origin_to_new_ones() {
-    assert!(is_admitted_behind_overdue_requests(None), "known bug: overdue requests block admission");
+    assert!(is_admitted_behind_overdue_requests(None));
 }
 
-/// The two overdue requests' phones have measured `piece_rate` after their acceptance.
+#[test]
+fn requests_without_a_link_book_no_more_towards_their_deadlines() {
+    for age_s in [10, 15, 19, 21, 23] {
+        assert!(is_admitted_behind_stalled_requests(None, Duration::from_secs(age_s), 1), "after {age_s} s");
+    }
+}
+
+#[test]
+fn overdue_requests_without_a_link_book_nothing() {
+    assert!(is_admitted_behind_stalled_requests(None, Duration::from_secs(24), 3));
+}
+
 fn is_admitted_behind_overdue_requests(piece_rate: Option<f64>) -> bool {
+    is_admitted_behind_stalled_requests(piece_rate, Duration::from_secs(40), 1)
+}
+
+/// Returns whether `new_count` requests are admitted behind two that have received nothing for `age`. Those two phones
+/// have measured `piece_rate` after their acceptance.
+fn is_admitted_behind_stalled_requests(piece_rate: Option<f64>, age: Duration, new_count: u64) -> bool {
     let piece_mbit = create_reference_parameters().geometry.piece_bytes() as f64 / to_bytes_per_second(1.0);
     let mut cell = create_cell(50.0 * piece_mbit, 100);
     cell.planner.set_peering(false);
@@ -171,7 +187,7 @@ fn is_admitted_behind_overdue_requests(piece_rate: Option<f64>) -> bool {
     // The origin has capacity for the third request.
     cell.planner.close_request(cell.open.pop().unwrap().spec.id);
     piece_rate.inspect(|&rate| (0..2).for_each(|phone| report_link_rate(&mut cell, PhoneId(phone), rate)));
-    let end = cell.now + 2 * cell.parameters.get_deadline();
+    let end = cell.now + age;
     while cell.now < end {
         cell.now += STEP;
         for spec in cell.open.iter().map(|download| &download.spec) {
@@ -182,5 +198,5 @@ fn is_admitted_behind_overdue_requests(piece_rate: Option<f64>) -> bool {
         }
         cell.planner.handle_timeout(cell.now, &mut Vec::new());
     }
-    cell.request_clip(PhoneId(2), ContentId(0))
+    (2..2 + new_count).all(|phone| cell.request_clip(PhoneId(phone), ContentId(0)))
 }

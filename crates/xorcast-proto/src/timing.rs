@@ -16,6 +16,10 @@ pub const PLANNER_TIMEOUT: Duration = Duration::from_millis(500);
 pub const FALLBACK_TIMEOUT: Duration = Duration::from_millis(2500);
 /// This long before decoding must start, a phone fetches what it still lacks from the origin with its acceptance.
 pub const FINAL_FETCH_MARGIN: Duration = Duration::from_millis(1000);
+/// A request is overdue from this long after its deadline. Until then, its last pieces keep their rank at the origin.
+pub const OVERDUE_MARGIN: Duration = Duration::from_millis(1000);
+/// The origin serves an overdue request as if it were due this much later, which is after all other requests' rescues.
+pub const OVERDUE_DELAY: Duration = Duration::from_secs(300);
 /// A phone whose progress report is overdue by this long has been suspended.
 pub const MIN_SUSPENSION: Duration = Duration::from_secs(1);
 /// The coordinator refuses a request whose admission has not committed within this time of the request.

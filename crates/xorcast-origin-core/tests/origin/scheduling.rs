@@ -122,6 +122,25 @@ fn repair_goes_before_a_grant_with_the_same_deadline() {
     assert_eq!(driver.collect_symbols(1).len(), 40);
 }
 
+/// journal/bugs/overdue-request-blocks-admission.md
+#[test]
+fn overdue_request_waits_for_the_other_rescues() {
+    // The acceptance is due at 0 ms. Its fetch is either open when it becomes overdue, or starts later.
+    for start_ms in [900, 1200] {
+        let mut driver = Driver::new();
+        driver.run_until(get_time(start_ms));
+        driver.now = get_time(start_ms);
+        driver.send_fetch(1, sign_acceptance(), query_pieces(0..SOURCE_PIECE_COUNT));
+        driver.run_until(get_time(1200));
+        driver.fetch_pieces(2, 50, Priority::Rescue, 20_000);
+        driver.fetch_pieces(3, 50, Priority::Playback, 9000);
+        driver.run_until_idle();
+        let get_end = |phone| driver.log.iter().rposition(|&(_, receiver, _)| receiver == phone);
+        assert!(get_end(2) < get_end(1) && get_end(1) < get_end(3), "start_ms {start_ms}");
+        assert_eq!(driver.collect_symbols(1).len(), 8 * usize::from(SOURCE_PIECE_COUNT));
+    }
+}
+
 #[test]
 fn transfers_are_served_by_priority_then_deadline() {
     let mut driver = Driver::new();

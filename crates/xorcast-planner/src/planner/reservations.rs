@@ -162,7 +162,7 @@ impl Planner {
         if !self.cell.requests.iter().any(|(_, request)| is_silent(request)) {
             return;
         }
-        let demands = self.cell.list_demands(&self.clock, now, |_| true);
+        let demands = self.cell.list_booked_demands(&self.clock, now, |_| true);
         for parts in &group_by_request(&demands) {
             let request = &self.cell.requests[parts[0].request];
             if is_silent(request) && request.is_active() {
