@@ -85,3 +85,34 @@ async fn openapi_document_has_the_handlers_types_and_no_dangling_reference() {
     assert_eq!(upload["servers"].as_array().unwrap().len(), 2);
     assert!(upload["put"]["parameters"].as_array().unwrap().iter().any(|parameter| parameter["name"] == "title"));
 }
+
+/// See journal/bugs/one-request-publication-undoes-takedown.md.
+#[tokio::test]
+#[should_panic(expected = "the upload has undone the takedown")]
+async fn takedown_during_the_body_of_a_publication_stays_in_effect() {
+    let script = r#"
+        start_cluster
+        mkfifo body; : > curl.log
+        call_api -v -H 'Expect: 100-continue' -T - ${origin_urls[0]}/v1/publications/goal < body 2> curl.log &
+        curl_pid=$!
+        exec 3> body
+        wait_until 'grep "100 Continue" curl.log'
+        xorcast clip take-down goal
+        cat goal.bin goal.bin >&3; exec 3>&-
+        wait $curl_pid || true
+        echo; echo "RESULT $(call_api ${replica_urls[0]}/v1/clips)"
+    "#;
+    assert_eq!(list_results(&run_cluster_script(script).await), [json!([])], "the upload has undone the takedown");
+}
+
+/// See journal/bugs/one-request-publication-hides-confirmation.md.
+#[tokio::test]
+#[should_panic(expected = "the response has no header Xorcast-Confirmed")]
+async fn publication_in_one_request_says_whether_it_is_confirmed() {
+    let script = r#"
+        start_cluster
+        call_api -D headers.txt -o /dev/null -T goal.bin ${origin_urls[0]}/v1/publications/replay
+        echo "RESULT $(grep -ci '^xorcast-confirmed: ' headers.txt)"
+    "#;
+    assert_eq!(list_results(&run_cluster_script(script).await), [1], "the response has no header Xorcast-Confirmed");
+}
