@@ -133,6 +133,21 @@ impl Coder {
         symbols: impl IntoIterator<Item = (PieceIndex, impl AsRef<[u8]>)>,
         output: &mut [u8],
     ) -> Result<(), DecodeError> {
+        self.decode_unverified_stripe(manifest, stripe, symbols, output)?;
+        if manifest.stripe_hashes.get(usize::from(stripe)) != Some(&hash_bytes(output)) {
+            return Err(DecodeError::StripeHashMismatch { stripe });
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::decode_stripe`], but checks no hash.
+    pub fn decode_unverified_stripe(
+        &mut self,
+        manifest: &Manifest,
+        stripe: StripeIndex,
+        symbols: impl IntoIterator<Item = (PieceIndex, impl AsRef<[u8]>)>,
+        output: &mut [u8],
+    ) -> Result<(), DecodeError> {
         assert_eq!(output.len(), get_stripe_range(manifest, stripe).len(), "output must fit stripe {stripe}");
         let selected = select_symbols(manifest, stripe, symbols)?;
         let symbols: Vec<_> = selected.iter().map(|(piece, symbol)| (*piece, symbol.as_ref())).collect();
@@ -142,9 +157,6 @@ impl Coder {
             }
         }
         self.restore_source_symbols(Shape::new(manifest), &symbols, output);
-        if manifest.stripe_hashes.get(usize::from(stripe)) != Some(&hash_bytes(output)) {
-            return Err(DecodeError::StripeHashMismatch { stripe });
-        }
         Ok(())
     }
 }

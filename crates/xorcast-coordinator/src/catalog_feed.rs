@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 use xorcast_control::CatalogSnapshot;
-use xorcast_net::MessageSender;
+use xorcast_net::{MessageSender, get_timestamp};
 use xorcast_proto::timing::COMMIT_TIMEOUT;
-use xorcast_proto::{CatalogMessage, CatalogRequest, CoordinatorMessage, ListingRevision};
+use xorcast_proto::{CatalogMessage, CatalogRequest, CoordinatorMessage, ListingRevision, Timestamp};
 
 use crate::context::Context;
 use crate::phone_table::Transport;
@@ -37,25 +37,36 @@ impl CatalogFeed {
 
     /// Never waits. A request for the committed state stays unanswered without a majority.
     pub fn answer_request(self: &Arc<Self>, context: &Arc<Context>, request: CatalogRequest, sender: &MessageSender) {
+        let received_at = get_timestamp();
         if !matches!(request, CatalogRequest::CommittedSummary { .. } | CatalogRequest::KnownClipId { .. }) {
-            return self.send_response(context, &request, sender);
+            return self.send_response(context, &request, received_at, sender);
         }
         let (feed, context, sender) = (self.clone(), context.clone(), sender.clone());
         tokio::spawn(async move {
             if let Ok(Some(())) = tokio::time::timeout(COMMIT_TIMEOUT, context.proposer.commit_barrier()).await
                 && feed.update_snapshot(&context.venue).await.is_some()
             {
-                feed.send_response(&context, &request, &sender);
+                feed.send_response(&context, &request, received_at, &sender);
             }
         });
     }
 
-    fn send_response(&self, context: &Context, request: &CatalogRequest, sender: &MessageSender) {
+    fn send_response(
+        &self,
+        context: &Context,
+        request: &CatalogRequest,
+        received_at: Timestamp,
+        sender: &MessageSender,
+    ) {
         // The phone has connected before an origin showed a loss. It stays connected only for its accepted requests.
         if context.venue.read_state().get_unconfirmed_restore_time().is_some() {
             return;
         }
-        let response = CoordinatorMessage::Catalog(Box::new(self.snapshot.read().answer_request(request)));
+        let mut message = self.snapshot.read().answer_request(request);
+        if let CatalogMessage::CommittedSummary { queried_at, .. } = &mut message {
+            *queried_at = Some(received_at);
+        }
+        let response = CoordinatorMessage::Catalog(Box::new(message));
         context.metrics.sent_traffic.record_message(&response, Transport::Stream);
         sender.send(&response);
     }

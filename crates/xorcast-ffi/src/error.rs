@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use xorcast_phone::{DownloadError, PosterError, RefusalReason, RequestError, StartError};
+use xorcast_phone::{DownloadError, OfflineRefusal, PosterError, RefusalReason, RequestError, StartError};
 
 #[derive(Clone, Debug, thiserror::Error, uniffi::Error)]
 pub enum PhoneError {
@@ -32,6 +32,33 @@ pub enum PhoneError {
     /// No replica accepts this version of the library. Ask the fan to update the app.
     #[error("{detail}")]
     UpgradeRequired { detail: String },
+    /// Only an offline play ends this way.
+    #[error("{detail}")]
+    NotPlayableOffline { reason: OfflineReason, detail: String },
+}
+
+#[derive(Clone, Copy, Debug, uniffi::Enum)]
+pub enum OfflineReason {
+    /// The venue's `max_offline_age_s` is 0.
+    Disabled,
+    /// No coordinator has confirmed the catalog since the device's boot.
+    AgeUnknown,
+    /// The last confirmation is older than `max_offline_age_s`.
+    TooOld,
+    /// The phone lacks a part of the clip, and no origin sends it.
+    Incomplete,
+}
+
+impl From<OfflineRefusal> for PhoneError {
+    fn from(refusal: OfflineRefusal) -> Self {
+        let reason = match refusal {
+            OfflineRefusal::Disabled => OfflineReason::Disabled,
+            OfflineRefusal::AgeUnknown => OfflineReason::AgeUnknown,
+            OfflineRefusal::TooOld { .. } => OfflineReason::TooOld,
+            OfflineRefusal::Incomplete { .. } => OfflineReason::Incomplete,
+        };
+        Self::NotPlayableOffline { reason, detail: refusal.to_string() }
+    }
 }
 
 impl From<io::Error> for PhoneError {
@@ -70,6 +97,7 @@ impl From<RequestError> for PhoneError {
             RequestError::UpgradeRequired(_) => Self::UpgradeRequired { detail: error.to_string() },
             RequestError::Failed(_) => Self::Verification { detail: error.to_string() },
             RequestError::Stopped => Self::Stopped,
+            RequestError::Offline(refusal) => refusal.into(),
         }
     }
 }

@@ -170,6 +170,17 @@ impl Phone {
         Ok(self.call_phone(|phone| phone.play_clip(&clip_id, allows_low_rendition))?.wait_for_stream().await?.into())
     }
 
+    /// Plays the listed version of a clip without an admission, so also offline and while the venue is closed. It may
+    /// not be current: see `ClipStream.get_confirmation`. Outside a match, missing parts come from an origin or its CDN.
+    pub async fn play_offline_clip(
+        &self,
+        clip_id: String,
+        allows_low_rendition: bool,
+    ) -> Result<ClipStream, PhoneError> {
+        let request = self.call_phone(|phone| phone.play_offline_clip(&clip_id, allows_low_rendition))?;
+        Ok(request.wait_for_stream().await?.into())
+    }
+
     /// Requests a clip, and repeats a refused request after its retry delay if that ends within `retry_timeout`.
     pub async fn fetch_clip(&self, clip_id: String, retry_timeout: Duration) -> Result<Clip, PhoneError> {
         Ok(Clip(run_task(self.call_phone(|phone| phone.fetch_clip(&clip_id, retry_timeout))?).await?))

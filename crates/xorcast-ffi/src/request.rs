@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use xorcast_phone::Rendition;
+use xorcast_phone::{Confirmation, Rendition};
 
 use crate::error::PhoneError;
 
@@ -90,6 +90,15 @@ impl Clip {
     }
 }
 
+/// The last time at which the phone knew of every takedown and replacement.
+#[uniffi::remote(Record)]
+pub struct Confirmation {
+    /// By the coordinator's clock.
+    pub confirmed_at_unix_s: u64,
+    /// The time from then until the call, which does not depend on the phone's clock.
+    pub age_s: u64,
+}
+
 /// An accepted request or play. It pins its version, through a replacement or takedown, until it is released or destroyed.
 #[derive(uniffi::Object)]
 pub struct ClipStream(Mutex<Option<xorcast_phone::ClipStream>>);
@@ -119,6 +128,11 @@ impl ClipStream {
 
     pub fn get_rendition(&self) -> Result<Rendition, PhoneError> {
         Ok(self.get_stream()?.rendition)
+    }
+
+    /// Returns a value only for an offline play, whose version may not be the current one.
+    pub fn get_confirmation(&self) -> Result<Option<Confirmation>, PhoneError> {
+        Ok(self.get_stream()?.confirmation)
     }
 
     /// Returns the share of the clip that has arrived, from 0 to 1.

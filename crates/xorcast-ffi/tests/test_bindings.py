@@ -149,6 +149,21 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         with self.assertRaises(PhoneError.Refused):
             await phone.play_clip("unknown", allows_low_rendition=True)
 
+    async def test_offline_play_reports_its_confirmation_or_why_it_is_refused(self) -> None:
+        phone = await self.start_phone(self.build_options())
+        stream = await phone.play_offline_clip(CLIP_ID, allows_low_rendition=False)
+        self.assertEqual((await stream.wait_for_clip()).read_bytes(0, len(CONTENT)), CONTENT)
+        confirmation = stream.get_confirmation()
+        assert confirmation is not None
+        self.assertAlmostEqual(confirmation.confirmed_at_unix_s + confirmation.age_s, time.time(), delta=TIMEOUT_S)
+        self.assertIsNone((await phone.play_clip(CLIP_ID, allows_low_rendition=False)).get_confirmation())
+
+        options = self.build_options()
+        options.cluster_config = "max_offline_age_s = 0\n" + options.cluster_config
+        with self.assertRaises(PhoneError.NotPlayableOffline) as refusal:
+            await (await self.start_phone(options)).play_offline_clip(CLIP_ID, allows_low_rendition=False)
+        self.assertEqual(refusal.exception.reason, xorcast.OfflineReason.DISABLED)
+
     async def test_phone_takes_new_credentials_and_rejects_invalid_ones(self) -> None:
         options = self.build_options()
         phone = await self.start_phone(options)

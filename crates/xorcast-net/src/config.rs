@@ -35,6 +35,9 @@ pub struct ClusterConfig {
     /// The replicas refuse phones with an earlier version of the library.
     #[serde(default, skip_serializing_if = "ReleaseVersion::is_zero")]
     pub min_phone_version: ReleaseVersion,
+    /// An offline play is refused this long after the phone's last confirmed listing. 0 refuses every one.
+    #[serde(default = "get_default_offline_age_s", skip_serializing_if = "is_default_offline_age")]
+    pub max_offline_age_s: u64,
     /// Phones fill through this CDN in the placement phase, and otherwise from the origins.
     #[serde(default)]
     pub fill_base_url: Option<BaseUrl>,
@@ -51,6 +54,15 @@ pub struct ClusterConfig {
     #[serde(default, skip_serializing_if = "AdvertisedAddresses::is_default")]
     pub advertised: AdvertisedAddresses,
     pub trust: TrustAnchors,
+}
+
+/// A day covers the trip between an overnight fill and the match.
+pub(crate) fn get_default_offline_age_s() -> u64 {
+    24 * 3600
+}
+
+fn is_default_offline_age(age_s: &u64) -> bool {
+    *age_s == get_default_offline_age_s()
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

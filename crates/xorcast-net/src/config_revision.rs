@@ -47,6 +47,7 @@ impl ClusterConfig {
             let mut settings = config.list_replicated_settings();
             settings.insert("replicas_per_phone".to_owned(), format!("{:?}", config.replicas_per_phone));
             settings.insert("emulate_control_rtt".to_owned(), config.emulate_control_rtt.to_string());
+            settings.insert("max_offline_age_s".to_owned(), config.max_offline_age_s.to_string());
             let base_url = config.fill_base_url.as_ref().map_or("none".to_owned(), ToString::to_string);
             settings.insert("fill_base_url".to_owned(), base_url);
             settings.insert("fill_ca_certificate".to_owned(), config.fill_ca_certificate.clone().unwrap_or_default());
@@ -177,7 +178,7 @@ impl ClusterConfig {
         };
         let (sender, receiver) = tokio::sync::oneshot::channel();
         // A runtime would wait for its blocking tasks when the server stops.
-        std::thread::spawn(move || {
+        let run_saves = move || {
             let result = save_config().inspect_err(|error| tracing::error!(%error, "cannot store the configuration"));
             let mut is_saved = result.is_ok();
             let has_timed_out = sender.send(result).is_err();
@@ -185,7 +186,8 @@ impl ClusterConfig {
                 std::thread::sleep(SAVE_RETRY_INTERVAL);
                 is_saved = save_config().is_ok();
             }
-        });
+        };
+        crate::spawn_detached_thread("save-config", run_saves).map_err(ConfigError::from_io(data_directory))?;
         tokio::time::timeout(SAVE_TIMEOUT, receiver)
             .await
             .map_or(Ok(()), |result| result.expect("saving does not panic"))

@@ -118,6 +118,7 @@ impl ClusterSetup {
             emulate_control_rtt: false,
             min_phone_version: Default::default(),
             replicas_per_phone: None,
+            max_offline_age_s: crate::config::get_default_offline_age_s(),
             fill_base_url: None,
             fill_ca_certificate: None,
             venue,

@@ -126,6 +126,8 @@ impl ClusterConfig {
             advertised: _,
             fill_base_url: _,
             fill_ca_certificate: _,
+            // Only offline plays use it, and they have no deadline.
+            max_offline_age_s: _,
         } = self;
         let get_verb = |key: &str| match key {
             "venue.bus_mbit_s" if next.venue.bus_mbit_s < venue.bus_mbit_s => "lower",

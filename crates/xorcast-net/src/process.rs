@@ -21,8 +21,13 @@ static CLOCK_ORIGIN_US: LazyLock<AtomicI64> = LazyLock::new(|| {
     AtomicI64::new(system_time_us - get_uptime_us())
 });
 
+/// Returns the time since the device's boot, including its sleep.
+pub fn get_uptime() -> Duration {
+    clock_gettime(UPTIME_CLOCK).try_into().expect("the uptime is not negative")
+}
+
 fn get_uptime_us() -> i64 {
-    Duration::try_from(clock_gettime(UPTIME_CLOCK)).expect("the uptime is not negative").as_micros() as i64
+    get_uptime().as_micros() as i64
 }
 
 pub fn get_thread_cpu_time() -> Duration {

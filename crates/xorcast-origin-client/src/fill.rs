@@ -1,25 +1,30 @@
 //! Downloads of pieces for placement, from an origin or through a CDN.
 
 use std::collections::HashSet;
+use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::Empty;
 use hyper::{Request, StatusCode, header};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use xorcast_api::ErrorBody;
-use xorcast_coding::{VerifyingKey, digest_piece, digest_piece_list, format_hash};
+use xorcast_coding::{VerifyingKey, digest_piece, digest_piece_list, format_hash, validate_manifest};
 use xorcast_net::{Address, ClusterConfig, ConfigError, Dialer, ServerRole, Token, build_client_tls};
-use xorcast_proto::{FillGrant, Geometry, Hash, PieceIndex, Signed};
+use xorcast_proto::{ContentId, FillGrant, Geometry, Hash, Manifest, PieceIndex, Signed, cbor};
 
 use crate::cdn::CdnClient;
 use crate::fill_objects::{AUTHORIZATIONS_PATH, Authorizations, MAX_AUTHORIZED_CLIPS, ObjectPart};
 use crate::http_connection::{HttpConnection, Transport, TransportError};
 use crate::protocol::{
-    FILL_GRANT_HEADER, FILL_PART_SEPARATOR, FILL_SIGNATURE_BYTES, FillPart, FillResource, format_fill_grant,
-    format_resource_path, get_max_fill_pieces,
+    FILL_GRANT_HEADER, FILL_PART_SEPARATOR, FILL_SIGNATURE_BYTES, FillPart, FillResource, MANIFESTS_PATH,
+    OFFLINE_PLAY_HEADER, format_fill_grant, format_resource_path, get_max_fill_pieces,
 };
 
 const MAX_AUTHORIZATIONS_BYTES: usize = 64 << 10;
+/// Covers the hashes of 1,024 stripes in each segment.
+const MAX_MANIFEST_BYTES: usize = 1 << 20;
+/// A fan waits for a manifest, so the next origin is tried after this long.
+const MANIFEST_TIMEOUT: Duration = Duration::from_secs(4);
 
 #[derive(Debug, thiserror::Error)]
 pub enum FillError {
@@ -41,6 +46,7 @@ pub struct FillClient {
     authorization: String,
     connection: HttpConnection,
     cdn: Option<CdnClient>,
+    is_offline_play: bool,
 }
 
 impl FillClient {
@@ -55,6 +61,7 @@ impl FillClient {
             authorization: format!("Bearer {}", token.as_str()),
             connection: HttpConnection::new(build_client_tls(&config.trust, ServerRole::Origin, None)?),
             cdn: CdnClient::new(config)?,
+            is_offline_play: false,
         })
     }
 
@@ -72,6 +79,39 @@ impl FillClient {
     pub fn with_first_origin(mut self, origin_index: usize) -> Self {
         self.connection.close();
         Self { origin_index: origin_index % self.addresses.len(), ..self }
+    }
+
+    /// Makes the downloads those of an offline play, which the origins permit without a grant unless a match is live.
+    pub fn with_offline_purpose(self) -> Self {
+        Self { is_offline_play: true, ..self }
+    }
+
+    /// Returns the verified manifest of a file in the catalog, trying each origin.
+    pub async fn download_manifest(
+        &mut self,
+        content: ContentId,
+        clip_hash: &Hash,
+    ) -> Result<Signed<Manifest>, FillError> {
+        let (path, mut failure_count) = (format!("{MANIFESTS_PATH}/{}", content.0), 0);
+        loop {
+            let address = self.addresses[self.origin_index].clone();
+            let response = timeout(MANIFEST_TIMEOUT, self.request_path(&path, None, MAX_MANIFEST_BYTES, false, |_| {}));
+            let body =
+                response.await.unwrap_or_else(|error| Err(FillError::Transport { address, cause: error.into() }));
+            let is_valid = |signed: &Signed<Manifest>| {
+                self.origin_key.verify(signed).is_ok_and(|manifest| {
+                    validate_manifest(manifest).is_ok()
+                        && (manifest.clip_hash, manifest.geometry) == (*clip_hash, self.geometry)
+                })
+            };
+            let verify_body = |body: Vec<u8>| {
+                cbor::decode_cbor(&body).ok().flatten().filter(is_valid).ok_or_else(|| self.build_verification_error())
+            };
+            match body.and_then(verify_body) {
+                Err(error) => self.prepare_retry(&mut failure_count, error)?,
+                result => return result,
+            }
+        }
     }
 
     /// Returns the verified `pieces`, trying each origin. Outside the placement phase, `grant` is required.
@@ -257,6 +297,9 @@ impl FillClient {
             .header(header::AUTHORIZATION, &self.authorization);
         if let Some(grant) = grant {
             request = request.header(FILL_GRANT_HEADER, format_fill_grant(grant));
+        }
+        if self.is_offline_play {
+            request = request.header(OFFLINE_PLAY_HEADER, "true");
         }
         let Self { connection, transport, .. } = self;
         let response = async {

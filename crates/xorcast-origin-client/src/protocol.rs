@@ -17,6 +17,10 @@ pub const UPLOAD_CHECK_PATH: &str = "/v1/upload-permission";
 /// Carries a clip's `Playback` as JSON, in an upload and in a download of the whole clip.
 pub const PLAYBACK_HEADER: &str = "xorcast-playback";
 pub const FILL_GRANT_HEADER: &str = "xorcast-fill-grant";
+/// Marks a fill, or a request for authorizations, as that of an offline play.
+pub const OFFLINE_PLAY_HEADER: &str = "xorcast-offline-play";
+/// Followed by a content ID. The response is the signed manifest in CBOR.
+pub const MANIFESTS_PATH: &str = "/v1/manifests";
 
 /// Limit on the clips of one fill request.
 pub const MAX_FILL_PARTS: usize = 16;

@@ -95,6 +95,11 @@ impl AccessControl {
         policy.phase.filter(|_| policy.has_majority(self.config.coordinators.len()))
     }
 
+    /// Returns the phase in the newest answer since the start, however old that is.
+    pub fn get_last_phase(&self) -> Option<Phase> {
+        lock_mutex(&self.policy).phase
+    }
+
     /// Checks expiry and revocation, which can happen while a connection is open.
     pub fn check_claims(&self, claims: Claims) -> Result<Claims, TokenError> {
         if get_timestamp() >= claims.expires_at {

@@ -23,6 +23,7 @@ use xorcast_proto::Hash;
 use crate::context::Context;
 use crate::fill::{BodyContent, load_body, parse_parts};
 use crate::http_error::{HttpError, parse_path_hash};
+use crate::offline::{is_offline_play, require_no_match};
 use crate::paced_socket::{get_connection, pace_socket};
 
 /// A CDN may reuse a permission for this many seconds.
@@ -45,13 +46,19 @@ pub async fn issue_authorizations(
         let message = format!("the path has {} hashes; the limit is {MAX_AUTHORIZED_CLIPS}", encoding_hashes.len());
         return Err(HttpError::new(StatusCode::BAD_REQUEST, message));
     }
+    // The phone then uses the origin without waiting for the catalog's timeout.
+    if is_offline_play(&headers) && context.access.get_phase().is_none() {
+        return Err(HttpError::for_unknown_phase());
+    }
     let catalog = context.surveyor.read_current_catalog().await.ok_or_else(|| {
         HttpError::new(
             StatusCode::SERVICE_UNAVAILABLE,
             "the origin cannot read the catalog from a coordinator majority",
         )
     })?;
-    if context.access.get_phase().ok_or_else(HttpError::for_unknown_phase)? != Phase::Placement {
+    if is_offline_play(&headers) {
+        require_no_match(&context)?;
+    } else if context.access.get_phase().ok_or_else(HttpError::for_unknown_phase)? != Phase::Placement {
         return Err(HttpError::new(StatusCode::FORBIDDEN, "a fill needs a grant outside the placement phase"));
     }
     let now_s = get_unix_seconds();

@@ -2,6 +2,7 @@
 //!
 //! In the placement phase any phone can download at the link's rate, and what remains after that phase is under the cap.
 //! In another phase a fill needs a grant, and its body is paced under the cap at the lowest priority.
+//! The download of an offline play is a fill that needs no grant while the match is closed either.
 
 use std::sync::Arc;
 
@@ -24,6 +25,7 @@ use crate::clip::StoredClip;
 use crate::codeword::Purpose;
 use crate::context::Context;
 use crate::http_error::{HttpError, parse_path_hash};
+use crate::offline::{find_current_clip, is_offline_play, require_no_match};
 use crate::paced_socket::{get_connection, pace_socket};
 use crate::pacer::{Command, PacedConnection};
 use crate::run_blocking;
@@ -44,6 +46,9 @@ pub async fn get_fill(
         .ok_or_else(|| HttpError::new(StatusCode::NOT_FOUND, "expected pieces, signature or digests after the hash"))?;
     let capped_fill = authorize_fill(&context, &headers)?;
     let parts = parse_parts(&encoding_hashes, &piece_lists, get_max_fill_pieces(context.config.venue.geometry))?;
+    for (encoding_hash, _) in parts.iter().filter(|_| is_offline_play(&headers)) {
+        find_current_clip(&context, |clip| clip.encoding_hash == *encoding_hash)?;
+    }
     let content =
         BodyContent { has_digests: resource == FillResource::Digests, has_pieces: resource == FillResource::Pieces };
     let reader = load_body(&context, &parts, content).await?;
@@ -129,6 +134,7 @@ fn authorize_fill(context: &Context, headers: &HeaderMap) -> Result<Option<Verif
     let phone = context.access.authenticate_request(headers)?.require_phone()?;
     match (context.access.get_phase(), headers.get(FILL_GRANT_HEADER)) {
         (Some(Phase::Placement), _) => Ok(None),
+        _ if is_offline_play(headers) => require_no_match(context).map(|()| None),
         (_, Some(value)) => {
             let grant = parse_fill_grant(value.as_bytes()).ok_or(FetchRejection::Unauthorized)?;
             Ok(Some(verify_fill(&context.config.trust.coordinator_key, phone, &grant)?))

@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 use xorcast_api::{ARCHIVE_PATH, Phase, RETENTION_PATH, REVOKED_TOKENS_PATH};
 use xorcast_net::{NODE_REPORT_PATH, NodeReport, Scope, classify_request, get_timestamp, has_same_protocol};
 use xorcast_origin_client::fill_objects::{AUTHORIZATIONS_PATH, OBJECTS_PATH, PERMISSIONS_PATH};
-use xorcast_origin_client::protocol::UPLOAD_CHECK_PATH;
+use xorcast_origin_client::protocol::{MANIFESTS_PATH, UPLOAD_CHECK_PATH};
 use xorcast_origin_client::{INSPECTIONS_PATH, PIECE_DIGESTS_PATH};
 use xorcast_origin_core::{ShareRequest, ShareVote};
 
@@ -62,6 +62,7 @@ pub fn build_router(context: Arc<Context>, token: &xorcast_net::Token) -> Router
         .route("/v1/clips/{hash}/{resource}/{piece_list}", get(fill::get_fill))
         .route(&format!("{PIECE_DIGESTS_PATH}/{{hash}}/{{count}}"), get(crate::digests::get_piece_digests))
         .route(&format!("{AUTHORIZATIONS_PATH}/{{hashes}}"), get(cdn::issue_authorizations))
+        .route(&format!("{MANIFESTS_PATH}/{{content}}"), get(crate::offline::get_manifest))
         .route(RETENTION_PATH, post(restart_retention).layer(DefaultBodyLimit::max(MAX_HASH_LIST_BYTES)))
         .route(INSPECTIONS_PATH, post(post_inspections).layer(DefaultBodyLimit::max(2 * MAX_HASH_LIST_BYTES)))
         .route(xorcast_api::COPIES_PATH, post(crate::retained_clips::copy_files))

@@ -27,6 +27,7 @@ mod library;
 mod library_source;
 mod maintenance;
 mod metrics;
+mod offline;
 mod paced_socket;
 mod pacer;
 mod phone_contact;

@@ -389,7 +389,7 @@ fn lacks_recovery_space(codewords: &[(Arc<Codeword>, u32)], storage: &dyn Storag
     storage.lacks_space(1 + DOWNLOAD_BUFFER_COUNT, size_bytes)
 }
 
-fn add_symbol_bytes(source_bytes: &mut SourceBytes, manifest: &Manifest, entry: &Entry) {
+pub(crate) fn add_symbol_bytes(source_bytes: &mut SourceBytes, manifest: &Manifest, entry: &Entry) {
     *match entry.source {
         Source::Cache | Source::Relayed => &mut source_bytes.cache,
         Source::Origin => &mut source_bytes.origin,

@@ -3,6 +3,7 @@
 //! [`Phone`] handles delivery. Its driver passes each input with the current time, performs the [`Output`]s in order,
 //! and calls [`Phone::handle_timeout`] at [`Phone::next_timeout`], which any input can change.
 
+mod assembly;
 mod audit;
 mod codeword;
 mod correction;
@@ -29,6 +30,7 @@ mod symbol_check;
 mod symbol_store;
 mod withholding;
 
+pub use assembly::{ClipAssembler, SegmentPieces, has_clip_hash};
 pub use decode_rate::measure_decode_rate;
 pub use interface::*;
 pub use job::{Job, JobResult, JobWorkspace};

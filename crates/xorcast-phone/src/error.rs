@@ -58,6 +58,34 @@ pub enum RequestError {
     UpgradeRequired(Rejection),
     #[error("the phone has stopped")]
     Stopped,
+    /// Only [`crate::Phone::play_offline_clip`] ends this way.
+    #[error(transparent)]
+    Offline(#[from] OfflineRefusal),
+}
+
+/// Why a clip cannot be played without an admission.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OfflineRefusal {
+    #[error("the venue permits no offline play: its `max_offline_age_s` is 0")]
+    Disabled,
+    #[error("the age of the phone's catalog is unknown: no coordinator has confirmed it since the device's boot")]
+    AgeUnknown,
+    #[error("the phone's catalog was last confirmed {age_s} s ago; the venue's `max_offline_age_s` is {max_age_s}")]
+    TooOld { age_s: u64, max_age_s: u64 },
+    /// It can also end an accepted play.
+    #[error("the phone lacks a part of the clip, and cannot download it: {cause}")]
+    Incomplete { cause: String },
+}
+
+impl OfflineRefusal {
+    pub fn as_str(&self) -> &'static str {
+        match self {
+            Self::Disabled => "offline_disabled",
+            Self::AgeUnknown => "age_unknown",
+            Self::TooOld { .. } => "too_old",
+            Self::Incomplete { .. } => "incomplete",
+        }
+    }
 }
 
 impl From<Rejection> for RequestError {

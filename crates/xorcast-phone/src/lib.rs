@@ -40,9 +40,10 @@ mod wipe;
 pub use buffer::create_buffer;
 pub use cache::damage_cache;
 pub use catalog::{
-    Catalog, CatalogClip, CatalogEvent, CatalogEvents, CatalogRendition, CatalogSubtitles, Poster, PosterError,
+    Catalog, CatalogClip, CatalogEvent, CatalogEvents, CatalogRendition, CatalogSubtitles, Confirmation, Poster,
+    PosterError,
 };
-pub use error::{CredentialError, FillError, InvalidOrigin, RequestError, StartError};
+pub use error::{CredentialError, FillError, InvalidOrigin, OfflineRefusal, RequestError, StartError};
 pub use options::{PhoneOptions, PlacementRecord, RadioBackEnd};
 pub use phone::Phone;
 pub use request::{Clip, ClipRequest, ClipStream};

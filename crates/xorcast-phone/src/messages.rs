@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 use xorcast_net::Token;
 use xorcast_proto::{Holding, RefusalReason, Rendition, RequestSerial, Role, SourceBytes, Timestamp};
 
+use crate::Confirmation;
+
 /// Names a request in commands and events. The client chooses it.
 pub type RequestTag = u64;
 
@@ -25,6 +27,13 @@ pub enum Command {
     },
     /// See [`crate::Phone::play_clip`]. Answered like a `Request` with `is_streaming`, and by `Booking` events.
     Play {
+        tag: RequestTag,
+        clip_id: String,
+        #[serde(default)]
+        allows_low_rendition: bool,
+    },
+    /// See [`crate::Phone::play_offline_clip`]. Answered like a `Play`, or by `NotPlayableOffline`.
+    PlayOffline {
         tag: RequestTag,
         clip_id: String,
         #[serde(default)]
@@ -88,6 +97,9 @@ pub enum Event {
         size_bytes: u64,
         rendition: Rendition,
         url: String,
+        /// Only for an offline play, whose version may not be the current one.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        confirmation: Option<Confirmation>,
     },
     /// The first `stream_bytes` bytes in playback order are verified. `ranges` are the file's newly readable bytes.
     Readable {
@@ -128,6 +140,13 @@ pub enum Event {
     },
     Failed {
         tag: RequestTag,
+        message: String,
+    },
+    /// Ends an offline play, before or after its acceptance.
+    NotPlayableOffline {
+        tag: RequestTag,
+        /// See [`crate::OfflineRefusal::as_str`].
+        reason: String,
         message: String,
     },
     /// The change is in effect and on disk.

@@ -177,6 +177,15 @@ impl Phone {
         self.driver.play_clip(clip_id, allows_low_rendition)
     }
 
+    /// Plays the listed version of a clip without an admission, so also offline and while the venue is closed.
+    ///
+    /// That version may not be current: see [`crate::ClipStream::confirmation`]. If the phone lacks a part of it, that
+    /// comes from an origin or its CDN, without a deadline, and not during a match. With `allows_low_rendition`, a low
+    /// rendition that the phone holds precedes that download.
+    pub fn play_offline_clip(&self, clip_id: &str, allows_low_rendition: bool) -> ClipRequest {
+        self.driver.play_offline_clip(clip_id, allows_low_rendition)
+    }
+
     /// Fetches the first second of a clip with idle origin capacity, so that a later request or play starts at its acceptance.
     /// It is no request, and has no result. The phone keeps the last four.
     pub fn prefetch_clip(&self, clip_id: &str) {

@@ -31,8 +31,8 @@ pub(crate) fn report_request(
         let result = match stage {
             Stage::Undecided => ClipStream::open(&request).await.map(|stream| {
                 let (version, size_bytes) = (stream.version.version, stream.version.size_bytes);
-                let (serial, rendition, url) = (request.serial, stream.rendition, stream.url);
-                let event = Event::Accepted { tag, serial, version, size_bytes, rendition, url };
+                let (serial, ClipStream { rendition, url, confirmation, .. }) = (request.serial, stream);
+                let event = Event::Accepted { tag, serial, version, size_bytes, rendition, url, confirmation };
                 (event, Stage::Accepted(Reported::default()))
             }),
             Stage::Accepted(reported) => {
@@ -93,6 +93,9 @@ fn describe_error(tag: RequestTag, error: RequestError, request: &RequestHandle)
             Event::Refused { tag, reason, retry_after_ms: get_retry_delay_ms(&error) }
         }
         RequestError::Cancelled => Event::Cancelled { tag, sources: request.state.borrow().partial_source_bytes },
+        RequestError::Offline(refusal) => {
+            Event::NotPlayableOffline { tag, reason: refusal.as_str().to_owned(), message: refusal.to_string() }
+        }
         error => Event::Failed { tag, message: error.to_string() },
     }
 }

@@ -12,6 +12,7 @@ const FILE_NAMES: &[&str] = &[
     "index.copy",
     "catalog",
     "catalog.new",
+    "confirmation",
     "posters",
     "cluster-id",
     "renewed-token",

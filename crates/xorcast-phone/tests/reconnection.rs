@@ -185,7 +185,7 @@ async fn listing_of_an_idle_phone_is_synchronized_only_after_a_recent_answer() {
                 if let PhoneMessage::Catalog(CatalogRequest::CommittedSummary { query_id }) =
                     reader.receive().await.unwrap()
                 {
-                    let answer = CatalogMessage::CommittedSummary { query_id, summary };
+                    let answer = CatalogMessage::CommittedSummary { query_id, summary, queried_at: None };
                     writer.send(&CoordinatorMessage::Catalog(Box::new(answer))).await.unwrap();
                 }
             }

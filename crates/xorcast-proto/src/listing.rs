@@ -3,6 +3,7 @@
 //! A listing is divided into buckets by a hash of the clip ID. A phone states the digests of its buckets, and gets
 //! those that differ. The coordinator therefore keeps no history, and a copy of any age converges.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -102,6 +103,11 @@ pub struct ListedFile {
     pub media_type: MediaType,
     #[cbor(n(4), with = "crate::cbor::array_vec")]
     pub source_piece_counts: PerSegment<u32>,
+    /// The file's ranges in the order of its stream, unless that is the file's own. A phone that has enough pieces
+    /// then needs no manifest.
+    #[serde(skip)]
+    #[n(5)]
+    pub extents: Option<Vec<Range<u64>>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -188,6 +194,9 @@ pub enum CatalogMessage {
         query_id: u64,
         #[n(1)]
         summary: ListingSummary,
+        /// The replica's time when the query arrived.
+        #[n(2)]
+        queried_at: Option<Timestamp>,
     },
     #[n(4)]
     KnownClipId {

@@ -40,7 +40,7 @@ impl CatalogSnapshot {
             }
             CatalogRequest::Poster(hash) => CatalogMessage::Poster { hash, data: self.posters.get(&hash).cloned() },
             CatalogRequest::CommittedSummary { query_id } => {
-                CatalogMessage::CommittedSummary { query_id, summary: self.summary }
+                CatalogMessage::CommittedSummary { query_id, summary: self.summary, queried_at: None }
             }
             CatalogRequest::KnownClipId { query_id, clip_id_hash } => {
                 CatalogMessage::KnownClipId { query_id, is_known: self.clip_id_hashes.contains(&clip_id_hash) }
@@ -114,5 +114,6 @@ fn build_listed_file(version: &ClipVersion) -> ListedFile {
         size_bytes: manifest.size_bytes,
         media_type: version.media_type,
         source_piece_counts: manifest.list_segments().iter().map(|segment| segment.source_piece_count).collect(),
+        extents: Some(manifest.list_file_ranges(0..manifest.size_bytes)).filter(|extents| extents.len() > 1),
     }
 }

@@ -9,15 +9,16 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
 use xorcast_coding::hash_bytes;
-use xorcast_net::{Rejection, get_timestamp};
+use xorcast_net::{Rejection, TokenError, get_timestamp};
 use xorcast_proto::timing::DECISION_TIMEOUT;
 use xorcast_proto::{CatalogRequest, ListingRevision, RefusalReason, Timestamp};
 
+use super::confirmation::{ConfirmationRecord, UptimeSample};
 use super::{Catalog, State};
 use crate::RequestError;
 
 /// After this long without an answer, the query is also sent to the next replica.
-const QUERY_INTERVAL: Duration = Duration::from_millis(300);
+pub(super) const QUERY_INTERVAL: Duration = Duration::from_millis(300);
 /// Limit on the transfer of the listing's changes, after a majority has answered.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) const UNAVAILABLE: RequestError =
@@ -25,7 +26,8 @@ pub(super) const UNAVAILABLE: RequestError =
 
 #[derive(Default)]
 pub(super) struct Currency {
-    pub revision_queries: Queries<ListingRevision>,
+    /// An answer also has the time at which the replica received the query.
+    pub revision_queries: Queries<(ListingRevision, Option<Timestamp>)>,
     pub clip_id_queries: Queries<bool>,
     rejection: watch::Sender<Option<Rejection>>,
     /// The listing has every change that was committed before this time.
@@ -54,6 +56,10 @@ impl<T> Queries<T> {
 impl Catalog {
     /// Sets the rejection that new requests fail with, and so does [`Self::synchronize_listing`].
     pub(crate) fn set_rejection(&self, rejection: Option<Rejection>) {
+        // A revocation also ends the offline plays of later starts.
+        if rejection == Some(Rejection::Token(TokenError::Revoked)) {
+            self.0.confirmation.send_if_modified(|confirmation| confirmation.take().is_some());
+        }
         self.0.currency.rejection.send_if_modified(|current| std::mem::replace(current, rejection) != rejection);
     }
 
@@ -61,9 +67,20 @@ impl Catalog {
     /// have not arrived within [`TRANSFER_TIMEOUT`]; only an admission can then tell a clip's current version.
     /// The error is a refusal, if no majority has answered within the time that an admission has.
     pub(crate) async fn synchronize_listing(&self) -> Result<bool, RequestError> {
-        let revision = self.wait_for_answer(self.query_committed_revision()).await?;
+        self.synchronize_with_interval(QUERY_INTERVAL).await
+    }
+
+    /// Like [`Self::synchronize_listing`], with `query_interval` between the attempts at different replicas.
+    pub(super) async fn synchronize_with_interval(&self, query_interval: Duration) -> Result<bool, RequestError> {
+        let queried_at = UptimeSample::read_current();
+        let (revision, cluster_time) = self.wait_for_answer(self.query_committed_revision(query_interval)).await?;
         let is_current = |state: &State| state.summary.is_some_and(|own| own.revision >= revision);
-        Ok(tokio::time::timeout(TRANSFER_TIMEOUT, self.0.state.subscribe().wait_for(is_current)).await.is_ok())
+        let is_synchronized =
+            tokio::time::timeout(TRANSFER_TIMEOUT, self.0.state.subscribe().wait_for(is_current)).await.is_ok();
+        if let Some(cluster_time) = cluster_time.filter(|_| is_synchronized) {
+            self.record_confirmation(ConfirmationRecord { queried_at, cluster_time });
+        }
+        Ok(is_synchronized)
     }
 
     /// Waits until the listing has every change that was committed before `min_time`.
@@ -91,7 +108,7 @@ impl Catalog {
     pub(crate) async fn is_known_clip_id(&self, clip_id: &str) -> Result<bool, RequestError> {
         let clip_id_hash = hash_bytes(clip_id.as_bytes());
         let build_request = |query_id| CatalogRequest::KnownClipId { query_id, clip_id_hash };
-        self.wait_for_answer(self.run_query(&self.0.currency.clip_id_queries, build_request)).await
+        self.wait_for_answer(self.run_query(&self.0.currency.clip_id_queries, QUERY_INTERVAL, build_request)).await
     }
 
     async fn wait_for_answer<T>(&self, query: impl Future<Output = T>) -> Result<T, RequestError> {
@@ -105,20 +122,28 @@ impl Catalog {
         }
     }
 
-    pub(super) async fn query_committed_revision(&self) -> ListingRevision {
+    pub(super) async fn query_committed_revision(
+        &self,
+        query_interval: Duration,
+    ) -> (ListingRevision, Option<Timestamp>) {
         let build_request = |query_id| CatalogRequest::CommittedSummary { query_id };
-        self.run_query(&self.0.currency.revision_queries, build_request).await
+        self.run_query(&self.0.currency.revision_queries, query_interval, build_request).await
     }
 
     /// Repeats the query until a replica answers. While none is connected, it waits for a connection.
-    async fn run_query<T>(&self, queries: &Queries<T>, build_request: impl Fn(u64) -> CatalogRequest) -> T {
+    async fn run_query<T>(
+        &self,
+        queries: &Queries<T>,
+        interval: Duration,
+        build_request: impl Fn(u64) -> CatalogRequest,
+    ) -> T {
         let ((query_id, answer), mut replicas) = (queries.register_query(), self.0.replicas.subscribe());
         let mut selector = replicas.borrow().get_selector();
         let send_queries = async {
             loop {
                 let is_sent = replicas.borrow_and_update().send_request(selector, build_request(query_id));
                 if is_sent {
-                    tokio::time::sleep(QUERY_INTERVAL).await;
+                    tokio::time::sleep(interval).await;
                     self.0.replicas.send_modify(|replicas| replicas.select_next_replica(selector));
                     selector += 1;
                 } else {

@@ -3,6 +3,7 @@
 //! The listing and the posters come from the coordinator, never from the radio or an origin. Both are stored, so they
 //! are available offline. Neither is needed to request a clip, and the copy can lag by a few seconds.
 
+mod confirmation;
 mod currency;
 mod events;
 mod expiry;
@@ -22,6 +23,8 @@ use xorcast_coding::Listing;
 use xorcast_net::get_timestamp;
 use xorcast_proto::{ListedClip, ListedFile, ListingRevision, ListingSummary, PieceMap, Rendition};
 
+pub use self::confirmation::Confirmation;
+use self::confirmation::ConfirmationRecord;
 use self::currency::Currency;
 pub use self::events::{CatalogEvent, CatalogEvents};
 pub(crate) use self::names::is_extension_of;
@@ -47,6 +50,8 @@ struct Shared {
     replicas: watch::Sender<Replicas>,
     poster_requests: PosterRequests,
     currency: Currency,
+    /// `state` has a listing that is at least as recent.
+    confirmation: watch::Sender<Option<ConfirmationRecord>>,
     /// Counts the [`CatalogEvents`] that exist.
     subscriber_count: watch::Sender<usize>,
     /// Signals that the app has read the listing.
@@ -73,6 +78,7 @@ impl Catalog {
         let store = CatalogStore::new(options, storage);
         let state = State { listing: store.load_listing().await, ..State::default() };
         Self(Arc::new(Shared {
+            confirmation: watch::Sender::new(store.load_confirmation(state.listing.compute_digest()).await),
             state: watch::Sender::new(state),
             replicas: watch::Sender::default(),
             poster_requests: PosterRequests::default(),
@@ -217,7 +223,7 @@ impl Catalog {
     }
 
     /// Returns whether the cache holds the first segment, and its share of the whole file.
-    fn measure_cache(&self, file: &ListedFile) -> (bool, f64) {
+    pub(crate) fn measure_cache(&self, file: &ListedFile) -> (bool, f64) {
         let mut missing_counts = file.source_piece_counts.clone();
         let total_count: u32 = missing_counts.iter().sum();
         let Some(storage) = self.0.storage.upgrade().filter(|_| total_count > 0) else { return (false, 0.0) };
@@ -232,6 +238,10 @@ impl Catalog {
 }
 
 fn describe_original(clip: &ListedClip) -> ClipVersion {
-    let ListedFile { content, clip_hash, size_bytes, media_type, .. } = clip.original;
+    describe_file(clip, &clip.original)
+}
+
+pub(crate) fn describe_file(clip: &ListedClip, file: &ListedFile) -> ClipVersion {
+    let ListedFile { content, clip_hash, size_bytes, media_type, .. } = *file;
     ClipVersion { content, version: clip.version, clip_hash, size_bytes, media_type }
 }

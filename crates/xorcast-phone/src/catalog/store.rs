@@ -1,6 +1,6 @@
 //! The listing and the posters in the data directory.
 //!
-//! The file `catalog` is one record with every bucket, and `posters/HASH` is a poster or a file of subtitles. Nothing is synced: every read is
+//! The file `catalog` is one record with every bucket, `confirmation` says when that listing was current, and `posters/HASH` is a poster or a file of subtitles. Nothing is synced: every read is
 //! verified, and what is missing or damaged is fetched again.
 
 use std::collections::BTreeSet;
@@ -15,14 +15,17 @@ use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use xorcast_coding::{Listing, format_hash, hash_bytes};
 use xorcast_proto::wire::decode_message;
-use xorcast_proto::{Hash, ListedClip, ListedPoster};
+use xorcast_proto::{Hash, ListedClip, ListedPoster, ListingDigest};
 
+use super::confirmation::ConfirmationRecord;
 use crate::PhoneOptions;
 use crate::files::{RecordFormat, open_data_file, require_free_space, run_blocking};
 use crate::storage::{DiskStorage, LISTING_FILE};
 
 const NEW_LISTING_FILE: &str = "catalog.new";
 const POSTER_DIRECTORY: &str = "posters";
+const CONFIRMATION_FILE: &str = "confirmation";
+const CONFIRMATION_FORMAT: RecordFormat = RecordFormat { name: "confirmation", magic: *b"XCPN", version: 1 };
 const FORMAT: RecordFormat = RecordFormat { name: "catalog", magic: *b"XCPL", version: 3 };
 const FORMAT_2: RecordFormat = RecordFormat { version: 2, ..FORMAT };
 const FORMAT_1: RecordFormat = RecordFormat { version: 1, ..FORMAT };
@@ -68,12 +71,32 @@ impl CatalogStore {
         result.inspect_err(|error| tracing::warn!(%error, "cannot read the stored catalog")).unwrap_or_default()
     }
 
-    /// Also deletes the posters that `listing` does not name.
+    /// Returns the stored confirmation if it is that of the listing with `digest`.
+    pub async fn load_confirmation(&self, digest: ListingDigest) -> Option<ConfirmationRecord> {
+        let load_record = |directory: &Path| CONFIRMATION_FORMAT.load_record(&directory.join(CONFIRMATION_FILE));
+        let (stored_digest, record): (ListingDigest, _) = self.run_operation(load_record).await.ok()??;
+        (stored_digest == digest).then_some(record)
+    }
+
+    /// `digest` is that of the stored listing. With `None`, it deletes the confirmation.
+    pub async fn save_confirmation(&self, digest: ListingDigest, record: Option<ConfirmationRecord>) -> io::Result<()> {
+        self.run_operation(move |directory| match record {
+            Some(record) => {
+                write_file(&directory.join(CONFIRMATION_FILE), &CONFIRMATION_FORMAT.encode_record(&(digest, record)), 0)
+            }
+            None => delete_confirmation(directory),
+        })
+        .await
+    }
+
+    /// Also deletes the posters that `listing` does not name, and the confirmation. So if the write fails, as on a full
+    /// disk, no later start plays a clip whose takedown the phone has known.
     pub async fn save_listing(&self, listing: Listing) -> io::Result<()> {
         let hashes: BTreeSet<_> =
             listing.list_clips().flat_map(ListedClip::list_attachments).map(|file| file.hash).collect();
         self.verified_posters.lock().retain(|hash| hashes.contains(hash));
         self.run_operation(move |directory| {
+            delete_confirmation(directory)?;
             let paths: BTreeSet<_> = hashes.iter().map(|hash| get_poster_path(directory, hash)).collect();
             let unused_files = list_poster_files(directory).into_iter().filter(|(path, _)| !paths.contains(path));
             unused_files.for_each(|(path, _)| _ = fs::remove_file(path));
@@ -175,6 +198,13 @@ impl CatalogStore {
     }
 }
 
+fn delete_confirmation(directory: &Path) -> io::Result<()> {
+    match fs::remove_file(directory.join(CONFIRMATION_FILE)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}
+
 /// Returns `None` unless the file has `format`, in which the buckets are not in CBOR.
 fn read_postcard_clips<T: DeserializeOwned>(format: &RecordFormat, path: &Path) -> Option<impl Iterator<Item = T>> {
     let buckets: Vec<(u8, Bytes)> = format.load_record(path).ok()??;
@@ -258,6 +288,7 @@ mod tests {
             size_bytes: 3_000_000,
             media_type: MediaType::QuickTime,
             source_piece_counts: [45, 2188].into_iter().collect(),
+            extents: None,
         };
         let clip = ListedClip {
             clip_id: "goal".into(),

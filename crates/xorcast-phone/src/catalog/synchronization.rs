@@ -5,6 +5,7 @@ use std::time::Duration;
 use xorcast_net::MessageSender;
 use xorcast_proto::{CatalogMessage, CatalogRequest, ListingDigest, ListingRevision, ListingSummary, ReplicaIndex};
 
+use super::currency::QUERY_INTERVAL;
 use super::replicas::Replicas;
 use super::{Catalog, State};
 
@@ -55,10 +56,10 @@ impl Catalog {
                 return self.0.currency.clip_id_queries.complete_query(query_id, is_known);
             }
             CatalogMessage::Summary(summary) => summary,
-            CatalogMessage::CommittedSummary { query_id, summary } => {
+            CatalogMessage::CommittedSummary { query_id, summary, queried_at } => {
                 // An answer that comes after the timeout of its query also bounds the revision.
                 self.0.state.send_if_modified(|state| state.raise_committed_revision(summary.revision));
-                self.0.currency.revision_queries.complete_query(query_id, summary.revision);
+                self.0.currency.revision_queries.complete_query(query_id, (summary.revision, queried_at));
                 summary
             }
             CatalogMessage::Buckets { summary, buckets } => {
@@ -108,8 +109,8 @@ impl Catalog {
     /// Learns from a majority whether a different listing is older or newer: the stored listing has no revision, and
     /// one below `known_revision` is current only if the cluster has lost writes.
     async fn confirm_revision(&self, known_revision: Option<ListingRevision>) {
-        match tokio::time::timeout(RESPONSE_TIMEOUT, self.query_committed_revision()).await {
-            Ok(revision) => self.0.state.send_modify(|state| {
+        match tokio::time::timeout(RESPONSE_TIMEOUT, self.query_committed_revision(QUERY_INTERVAL)).await {
+            Ok((revision, _)) => self.0.state.send_modify(|state| {
                 state.summary.take_if(|_| Some(revision) < known_revision);
                 state.committed_revision = Some(revision);
             }),
@@ -136,8 +137,11 @@ impl Catalog {
             return;
         };
         let (mut saved_digest, mut has_failed) = (Some(stored_digest), false);
-        let mut state = self.0.state.subscribe();
+        let (mut state, mut confirmations) = (self.0.state.subscribe(), self.0.confirmation.subscribe());
+        // The phone can have changed the confirmation since it has loaded it.
+        let mut saved_confirmation = self.0.store.load_confirmation(stored_digest).await;
         loop {
+            let confirmation = confirmations.borrow_and_update().clone();
             let State { listing, summary, .. } = state.borrow_and_update().clone();
             if summary.is_some_and(|summary| !summary.is_live) {
                 reserve_bytes(self.count_reserved_bytes());
@@ -149,10 +153,16 @@ impl Catalog {
                     tracing::warn!(%error, "cannot store the catalog");
                 }
                 (saved_digest, has_failed) = (result.is_ok().then_some(digest), result.is_err());
+                saved_confirmation = None;
+            }
+            if let Some(digest) = saved_digest.filter(|_| confirmation != saved_confirmation) {
+                has_failed = self.0.store.save_confirmation(digest, confirmation.clone()).await.is_err();
+                saved_confirmation = if has_failed { saved_confirmation } else { confirmation };
             }
             tokio::select! {
                 () = tokio::time::sleep(crate::files::WRITE_RETRY_INTERVAL), if has_failed => {}
                 _ = state.changed() => {}
+                _ = confirmations.changed() => {}
                 Ok(()) = recreations.changed() => {
                     saved_digest = None;
                     // This wakes the prefetch of the posters too.

@@ -126,7 +126,7 @@ async fn read_events(stdout: impl AsyncRead + Unpin, handle_event: Arc<impl Fn(C
                 _ = readers.remove(&tag).map(|(sender, _)| sender.send(event));
                 continue;
             }
-            Event::Cancelled { tag, .. } | Event::Failed { tag, .. } => {
+            Event::Cancelled { tag, .. } | Event::Failed { tag, .. } | Event::NotPlayableOffline { tag, .. } => {
                 _ = readers.remove(&tag).map(|(_, task)| task.abort())
             }
             _ => {}

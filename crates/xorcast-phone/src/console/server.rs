@@ -170,7 +170,9 @@ impl Interpreter<'_> {
     fn execute_command(&mut self, command: Command) -> Result<(), String> {
         self.requests.retain(|_, request| request.upgrade().is_some_and(|request| request.is_open()));
         match command {
-            Command::Request { tag, .. } | Command::Play { tag, .. } if self.requests.contains_key(&tag) => {
+            Command::Request { tag, .. } | Command::Play { tag, .. } | Command::PlayOffline { tag, .. }
+                if self.requests.contains_key(&tag) =>
+            {
                 return Err(format!("tag {tag} belongs to an open request"));
             }
             Command::Request { tag, clip_id, allows_low_rendition, is_streaming } => {
@@ -179,6 +181,9 @@ impl Interpreter<'_> {
             }
             Command::Play { tag, clip_id, allows_low_rendition } => {
                 self.add_request(tag, self.phone.play_clip(&clip_id, allows_low_rendition), clip_id, true);
+            }
+            Command::PlayOffline { tag, clip_id, allows_low_rendition } => {
+                self.add_request(tag, self.phone.play_offline_clip(&clip_id, allows_low_rendition), clip_id, true);
             }
             Command::Cancel { tag } => self.call_request(tag, RequestHandle::cancel_request),
             Command::Pause { tag } => self.call_request(tag, RequestHandle::pause_play),

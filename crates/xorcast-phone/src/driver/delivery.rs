@@ -27,7 +27,7 @@ const STALL_THRESHOLD: Duration = Duration::from_millis(100);
 const STALL_GRACE_PERIOD: Duration = Duration::from_millis(5);
 /// A changed upload count is synced at most this often.
 const UPLOAD_SAVE_INTERVAL: Duration = Duration::from_secs(1);
-const REVOCATION: Rejection = Rejection::Token(TokenError::Revoked);
+pub(super) const REVOCATION: Rejection = Rejection::Token(TokenError::Revoked);
 
 pub(super) enum RequestKind {
     Download,
@@ -182,7 +182,7 @@ impl Driver {
     }
 
     /// The app can have been suspended, or offline, until this call.
-    fn prepare_admission(&self) {
+    pub(super) fn prepare_admission(&self) {
         self.gateway.probe_listener();
         self.detect_suspension();
         if self.delivery.lock().replicas.is_empty() {
@@ -276,6 +276,7 @@ impl Driver {
     /// Tells the planner that the phone neither receives nor transmits any longer.
     pub fn close_requests(&self) {
         self.fail_requests(RequestError::Stopped, |_| true);
+        self.close_offline_plays();
         self.update_delivery(|delivery, now, outputs| delivery.set_consent(now, false, outputs));
     }
 
@@ -370,6 +371,10 @@ impl ClipSource for Arc<Driver> {
 
     fn play_clip(&self, clip_id: &str, allows_low_rendition: bool) -> ClipRequest {
         Driver::play_clip(self, clip_id, allows_low_rendition)
+    }
+
+    fn play_offline_clip(&self, clip_id: &str, allows_low_rendition: bool) -> ClipRequest {
+        Driver::play_offline_clip(self, clip_id, allows_low_rendition)
     }
 
     fn prefetch_clip(&self, clip_id: &str) {

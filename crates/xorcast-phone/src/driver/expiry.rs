@@ -20,7 +20,7 @@ fn read_system_clock() -> Timestamp {
     Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
-fn is_offline(status: &Status) -> bool {
+pub(super) fn is_offline(status: &Status) -> bool {
     status.connected_replica_count == 0 && (status.connection_fault.is_some() || status.rejection.is_some())
 }
 

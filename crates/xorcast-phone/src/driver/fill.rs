@@ -50,6 +50,15 @@ pub(super) struct CacheWriter {
     network_changes: watch::Receiver<()>,
 }
 
+impl Driver {
+    /// The client leaves the link to the accepted requests.
+    pub(super) fn create_fill_client(self: &Arc<Self>) -> Result<FillClient, xorcast_net::ConfigError> {
+        let credentials = self.get_credentials();
+        let client = FillClient::new(&credentials.cluster, &credentials.token)?;
+        Ok(client.with_dialer(self.dialer.clone()).with_pause_condition(self.build_downlink_condition()))
+    }
+}
+
 impl CacheWriter {
     pub fn new(driver: Arc<Driver>, options: PhoneOptions) -> Self {
         Self { network_changes: driver.network_changes.subscribe(), driver, options, client: None }
@@ -144,11 +153,7 @@ impl CacheWriter {
     }
 
     fn create_client(&self) -> Result<FillClient, FillError> {
-        let credentials = self.driver.get_credentials();
-        let client = FillClient::new(&credentials.cluster, &credentials.token)
-            .map_err(|error| FillError::Origin(error.to_string()))?
-            .with_dialer(self.driver.dialer.clone())
-            .with_pause_condition(self.driver.build_downlink_condition());
+        let client = self.driver.create_fill_client().map_err(|error| FillError::Origin(error.to_string()))?;
         Ok(self.options.fill_origin.into_iter().fold(client, FillClient::with_first_origin))
     }
 

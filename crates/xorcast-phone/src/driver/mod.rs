@@ -14,6 +14,7 @@ mod disconnection;
 mod expiry;
 mod fill;
 mod fill_chunks;
+mod offline;
 mod placement;
 mod proofs;
 mod quota;
@@ -97,6 +98,7 @@ pub(crate) struct Driver {
     placement: Mutex<PlacementState>,
     placement_timer: Timer,
     proofs: proofs::Proofs,
+    offline_plays: offline::OfflinePlays,
 }
 
 impl Driver {
@@ -150,6 +152,7 @@ impl Driver {
             delivery_timer: Timer::default(),
             placement_timer: Timer::default(),
             proofs: Default::default(),
+            offline_plays: Default::default(),
             status: watch::Sender::default(),
             access_point_cell: watch::Sender::default(),
             consent_resets: watch::Sender::default(),
@@ -209,6 +212,7 @@ impl Driver {
         tasks.spawn(driver.clone().run_suspension_detector());
         tasks.spawn(driver.clone().run_scrubber());
         tasks.spawn(driver.clone().run_offline_expiry());
+        tasks.spawn(driver.clone().run_offline_plays());
         tasks.spawn(driver.clone().run_directory_monitor());
         tasks.spawn(driver.clone().run_consent_monitor());
         tasks.spawn(driver.clone().run_placement_timer());

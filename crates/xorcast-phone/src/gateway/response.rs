@@ -59,13 +59,17 @@ impl From<RequestError> for HttpError {
             ),
             RequestError::Cancelled | RequestError::Stopped => (StatusCode::SERVICE_UNAVAILABLE, Some(1)),
             RequestError::Failed(DownloadError::Storage(_)) => (StatusCode::INSUFFICIENT_STORAGE, None),
+            RequestError::Offline(_) => (StatusCode::SERVICE_UNAVAILABLE, None),
             RequestError::UpgradeRequired(_) => (StatusCode::UPGRADE_REQUIRED, None),
             RequestError::Failed(_) | RequestError::Unauthorized(_) => (StatusCode::BAD_GATEWAY, None),
         };
         let mut headers = Vec::from_iter(retry_after_s.map(|seconds| (header::RETRY_AFTER, seconds.to_string())));
-        if let RequestError::Refused { reason, .. } = error {
-            headers.push((HeaderName::from_static("xorcast-refusal"), reason.as_str().to_owned()));
-        }
+        let reason = match &error {
+            RequestError::Refused { reason, .. } => Some(reason.as_str()),
+            RequestError::Offline(refusal) => Some(refusal.as_str()),
+            _ => None,
+        };
+        headers.extend(reason.map(|reason| (HeaderName::from_static("xorcast-refusal"), reason.to_owned())));
         Self { headers, ..Self::new(status, error) }
     }
 }

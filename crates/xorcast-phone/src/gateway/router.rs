@@ -11,7 +11,7 @@ use super::names::{decode_clip_id, serve_named_clip};
 use super::response::{HttpError, Response};
 use super::source::RouteContext;
 use super::status::{build_status_response, change_consent};
-use super::streams::{OpenStreams, serve_stream};
+use super::streams::{OpenStreams, StreamKind, serve_stream};
 use super::versions::serve_version;
 use crate::urls::parse_stream_id;
 
@@ -55,9 +55,12 @@ impl Router {
         } else if let Some(encoded_name) = path.strip_prefix("/clips/") {
             serve_named_clip(context, request, &decode_clip_id(encoded_name)?).await
         } else if let Some(encoded_id) = path.strip_prefix("/streams/") {
-            serve_stream(context, &self.open_streams, request, decode_clip_id(encoded_id)?, false).await
+            serve_stream(context, &self.open_streams, request, decode_clip_id(encoded_id)?, StreamKind::Request).await
         } else if let Some(encoded_id) = path.strip_prefix("/plays/") {
-            serve_stream(context, &self.open_streams, request, decode_clip_id(encoded_id)?, true).await
+            serve_stream(context, &self.open_streams, request, decode_clip_id(encoded_id)?, StreamKind::Play).await
+        } else if let Some(encoded_id) = path.strip_prefix("/offline-plays/") {
+            serve_stream(context, &self.open_streams, request, decode_clip_id(encoded_id)?, StreamKind::OfflinePlay)
+                .await
         } else if path == "/status" {
             Ok(build_status_response(context, can_change_consent))
         } else if path == "/consent" {
@@ -67,7 +70,7 @@ impl Router {
         {
             result
         } else {
-            let message = "unknown path; expected /clips/{id}, /versions/{hash}, /streams/{id}, /plays/{id}, /prefetch/{id}, /catalog, /posters/{id}, /status or /consent";
+            let message = "unknown path; expected /clips/{id}, /versions/{hash}, /streams/{id}, /plays/{id}, /offline-plays/{id}, /prefetch/{id}, /catalog, /posters/{id}, /status or /consent";
             Err(HttpError::new(StatusCode::NOT_FOUND, message))
         }
     }

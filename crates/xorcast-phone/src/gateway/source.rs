@@ -24,6 +24,11 @@ pub trait ClipSource: Send + Sync + 'static {
         self.request_clip(clip_id, allows_low_rendition)
     }
 
+    /// A request keeps every promise of an offline play.
+    fn play_offline_clip(&self, clip_id: &str, allows_low_rendition: bool) -> ClipRequest {
+        self.request_clip(clip_id, allows_low_rendition)
+    }
+
     fn prefetch_clip(&self, _clip_id: &str) {}
 
     fn get_catalog(&self) -> Option<&Catalog> {

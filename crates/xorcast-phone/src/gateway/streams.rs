@@ -1,4 +1,4 @@
-//! `/streams/{id}` and `/plays/{id}`: a request or a play as a response of events, for a web view.
+//! `/streams/{id}`, `/plays/{id}` and `/offline-plays/{id}`: a request or a play as a response of events, for a web view.
 //!
 //! The open response pins the request. A browser opens at most 6 connections to one host, and needs some for the
 //! catalog's events, the posters and the video. The gateway therefore ends the older responses to pages, and takes over
@@ -62,12 +62,19 @@ impl OpenStreams {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum StreamKind {
+    Request,
+    Play,
+    OfflinePlay,
+}
+
 pub(super) async fn serve_stream(
     context: &RouteContext,
     open_streams: &OpenStreams,
     request: &Parts,
     clip_id: String,
-    is_play: bool,
+    kind: StreamKind,
 ) -> Result<Response, HttpError> {
     let allows_low_rendition = match request.uri.query() {
         None | Some("" | "allows_low_rendition=false") => false,
@@ -78,11 +85,15 @@ pub(super) async fn serve_stream(
         }
     };
     let builder = start_response(StatusCode::OK, "application/jsonl");
-    if context.synchronize_for_head(request).await?.and_then(|catalog| catalog.find_current_version(&clip_id)).is_some()
-    {
+    let catalog = if kind == StreamKind::OfflinePlay { None } else { context.synchronize_for_head(request).await? };
+    if catalog.and_then(|catalog| catalog.find_current_version(&clip_id)).is_some() {
         return Ok(builder.body(build_streamed_body(stream::empty())).expect(VALID_HEADERS));
     }
-    let open_request = if is_play { ClipSource::play_clip } else { ClipSource::request_clip };
+    let open_request = match kind {
+        StreamKind::Request => ClipSource::request_clip,
+        StreamKind::Play => ClipSource::play_clip,
+        StreamKind::OfflinePlay => ClipSource::play_offline_clip,
+    };
     let clip_request = open_request(&*context.source, &clip_id, allows_low_rendition).0;
     let version = clip_request.wait_for_acceptance().await?.clip;
     let stream_id = fastrand::u64(..);

@@ -9,6 +9,7 @@ use xorcast_phone_core::{AcceptedClip, BookingState, ClipVersion, DownloadError}
 use xorcast_proto::{RequestSerial, SourceBytes};
 
 use super::clip::Clip;
+use crate::Confirmation;
 use crate::buffer::read_buffer;
 use crate::error::RequestError;
 
@@ -42,6 +43,8 @@ pub(crate) struct RequestState {
     /// Further verified parts of the file, after a seek.
     pub seek_ranges: Vec<Range<u64>>,
     pub is_play: bool,
+    /// Set at the acceptance of an offline play.
+    pub confirmation: Option<Confirmation>,
     /// Changes only for a play.
     pub booking: BookingState,
     /// Counts the changes of `booking` and the resumptions, because a receiver can miss a value.

@@ -3,12 +3,13 @@
 use std::sync::{Arc, Weak};
 
 use tokio::sync::watch;
-use xorcast_phone_core::RequestEvent;
+use xorcast_phone_core::{AcceptedClip, CompletedClip, RequestEvent};
 use xorcast_proto::{RequestSerial, SourceBytes};
 
 use super::clip_request::ClipRequest;
 use super::handle::{RequestControl, RequestHandle, RequestState};
 use super::registry::Registry;
+use crate::Confirmation;
 use crate::error::RequestError;
 
 /// Passes the events of the delivery state machine to one [`ClipRequest`].
@@ -59,6 +60,25 @@ impl RequestPublisher {
             RequestEvent::Failed(error) => self.publish_error(error.into()),
         }
         self.state.borrow().result.is_some()
+    }
+
+    pub(crate) fn publish_offline_acceptance(&self, accepted: AcceptedClip, confirmation: Confirmation) {
+        self.state.send_modify(|state| (state.acceptance, state.confirmation) = (Some(accepted), Some(confirmation)));
+    }
+
+    /// Accepts and completes an offline play in one step, so that no reader takes its manifest for a download's.
+    pub(crate) fn publish_held_clip(
+        &self,
+        accepted: AcceptedClip,
+        confirmation: Confirmation,
+        source_bytes: SourceBytes,
+    ) {
+        let duration = accepted.manifest.payload.playback.as_ref().map(|playback| playback.duration);
+        let completed = CompletedClip { clip: accepted.clip, buffer: accepted.buffer.clone(), source_bytes };
+        let clip = self.registry.register_clip(completed, accepted.rendition, duration);
+        self.state.send_modify(|state| {
+            (state.acceptance, state.confirmation, state.result) = (Some(accepted), Some(confirmation), Some(Ok(clip)));
+        });
     }
 
     pub(crate) fn mark_as_play(&self) {

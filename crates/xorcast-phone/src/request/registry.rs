@@ -64,6 +64,13 @@ impl VersionData {
         !self.is_downloading() && self.get_error().is_none()
     }
 
+    /// An offline play has no deadline, so it precedes only a failed request and a play that has lost its booking.
+    fn rank_as_source(&self) -> impl Ord + use<> {
+        let Self::Request(request) = self else { return (true, true, true) };
+        let (is_intact, state) = (self.get_error().is_none(), request.state.borrow());
+        (is_intact, state.get_booking_refusal().is_none(), state.confirmation.is_none())
+    }
+
     pub fn get_error(&self) -> Option<RequestError> {
         let Self::Request(request) = self else { return None };
         request.state.borrow().result.as_ref()?.as_ref().err().cloned()
@@ -123,7 +130,7 @@ impl Registry {
             request.get_version().filter(|version| key.matches(version)).map(|version| (version, request))
         });
         let mut data = Vec::from_iter(accepted.map(|(version, request)| (version, VersionData::Request(request))));
-        data.sort_by_cached_key(|(_, data)| data.get_error().is_none());
+        data.sort_by_cached_key(|(_, data)| data.rank_as_source());
         data.extend(self.list_completed_clips(key));
         data
     }

@@ -8,6 +8,7 @@ use xorcast_proto::Rendition;
 
 use super::clip::Clip;
 use super::handle::RequestHandle;
+use crate::Confirmation;
 use crate::error::RequestError;
 use crate::urls::format_version_url;
 
@@ -20,6 +21,8 @@ pub struct ClipStream {
     pub rendition: Rendition,
     /// The gateway serves exactly this version at this URL, each byte as soon as it is verified.
     pub url: String,
+    /// `None` unless this is an offline play, whose version may not be the current one.
+    pub confirmation: Option<Confirmation>,
     request: Arc<RequestHandle>,
 }
 
@@ -28,7 +31,8 @@ impl ClipStream {
     pub(crate) async fn open(request: &Arc<RequestHandle>) -> Result<Self, RequestError> {
         let AcceptedClip { clip: version, rendition, .. } = request.wait_for_acceptance().await?;
         let url = format_version_url(&request.gateway_url, &version);
-        Ok(Self { version, rendition, url, request: request.clone() })
+        let confirmation = request.state.borrow().confirmation;
+        Ok(Self { version, rendition, url, confirmation, request: request.clone() })
     }
 
     /// Waits until the byte at `offset` is verified, and returns up to `max_bytes` from there on. The result is empty

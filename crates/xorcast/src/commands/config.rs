@@ -28,7 +28,7 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Change keys of the [venue] table, or `min_phone_version`.
+    /// Change keys of the [venue] table, `min_phone_version` or `max_offline_age_s`.
     ///
     /// A change that can take capacity from accepted requests waits until none is open, and is refused in the phase live.
     Set {
@@ -213,6 +213,9 @@ fn set_parameter(config: &mut ClusterConfig, setting: &str) -> anyhow::Result<()
     );
     if key == "min_phone_version" {
         config.min_phone_version = text.trim_matches('"').parse()?;
+        return Ok(());
+    } else if key == "max_offline_age_s" {
+        config.max_offline_age_s = text.parse::<u32>().context("expected whole seconds from 0 to 4294967295")?.into();
         return Ok(());
     }
     let mut venue = toml::Table::try_from(&config.venue)?;

@@ -57,6 +57,15 @@ EOF
     (( $(count_origin_bytes free) > 0 ))
     cmp phone-{0,2}/pieces
 
+    publish_clip foul
+    xorcast phase closed
+    direct_bytes=$(count_origin_bytes free) missed_bytes=$(count_origin_bytes cdn)
+    start_phone --ticket-cell 2
+    play_offline_clip foul
+    (( $(count_origin_bytes cdn) > missed_bytes && $(count_origin_bytes free) == direct_bytes ))
+    stop_process $phone_pid
+    xorcast phase placement
+
     xorcast clip take-down goal
     wait_until '[[ $(get_object $authorization) == 403 ]]'
     stop_process $nginx_pid

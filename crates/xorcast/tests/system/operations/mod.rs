@@ -15,6 +15,8 @@ mod lost_changes;
 #[cfg(target_os = "linux")]
 mod moves;
 #[cfg(target_os = "linux")]
+mod offline_plays;
+#[cfg(target_os = "linux")]
 mod one_address;
 mod peering;
 mod privacy;
@@ -56,6 +58,13 @@ const FUNCTIONS: &str = r#"
     }
     publish_clip() { head -c 20000 /dev/urandom > $1.bin; xorcast clip publish $1.bin "${@:2}"; }
     watch_clip() { curl -fsS "${@:2}" "$(grep -om1 'http://[^"]*' $phone.events)/clips/$1" | cmp - $1.bin; }
+    play_offline_clip() {
+        : > play.events
+        curl -fsSN "$(grep -om1 'http://[^"]*' $phone.events)/offline-plays/$1" > play.events & play_pid=$!
+        wait_until "grep -q completed play.events || ! kill -0 $play_pid"
+        curl -fsS "$(grep -om1 'http://[^"]*' play.events)" | cmp - $1.bin
+        kill $play_pid
+    }
     start_cluster() {
         for index in 0 1 2; do start_replica $index; done
         for index in 0 1; do start_origin $index; done

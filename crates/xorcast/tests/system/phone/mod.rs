@@ -7,6 +7,7 @@ mod current_version;
 mod damaged_copies;
 mod fill_changes;
 pub mod network_change;
+mod offline_plays;
 mod plays;
 mod posters;
 mod revocation;

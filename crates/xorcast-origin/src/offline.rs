@@ -1,0 +1,55 @@
+//! Downloads for offline plays, which have no grant: whether a phone may make one, and a clip's manifest.
+//!
+//! An origin without a majority of the replicas decides by the last phase and catalog that it knows. That is safe if a
+//! match has begun meanwhile, because its responses are then under the cap, after every grant.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{Path, State};
+use axum::http::{HeaderMap, StatusCode};
+use xorcast_api::{OriginClip, Phase};
+use xorcast_origin_client::protocol::OFFLINE_PLAY_HEADER;
+use xorcast_proto::ContentId;
+use xorcast_proto::cbor::encode_cbor;
+
+use crate::codeword::Purpose;
+use crate::context::Context;
+use crate::http_error::HttpError;
+
+/// After this long, the origin uses its last catalog.
+const CATALOG_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub fn is_offline_play(headers: &HeaderMap) -> bool {
+    headers.contains_key(OFFLINE_PLAY_HEADER)
+}
+
+pub fn require_no_match(context: &Context) -> Result<(), HttpError> {
+    match context.access.get_last_phase().ok_or_else(HttpError::for_unknown_phase)? {
+        Phase::Live => Err(HttpError::new(StatusCode::FORBIDDEN, "a download needs an admission during a match")),
+        Phase::Placement | Phase::Closed => Ok(()),
+    }
+}
+
+/// Returns the file of the last catalog that satisfies `predicate`.
+pub fn find_current_clip(context: &Context, predicate: impl Fn(&OriginClip) -> bool) -> Result<OriginClip, HttpError> {
+    let catalog = context.surveyor.catalog.borrow();
+    let clip = catalog.iter().flat_map(|catalog| &*catalog.clips).find(|clip| predicate(clip)).cloned();
+    clip.ok_or_else(|| HttpError::new(StatusCode::NOT_FOUND, "the clip version has been replaced or taken down"))
+}
+
+/// Returns the signed manifest in CBOR.
+pub async fn get_manifest(
+    State(context): State<Arc<Context>>,
+    Path(content): Path<u32>,
+    headers: HeaderMap,
+) -> Result<Vec<u8>, HttpError> {
+    context.access.authenticate_request(&headers)?.require_phone()?;
+    require_no_match(&context)?;
+    if context.access.get_phase().is_some() {
+        _ = tokio::time::timeout(CATALOG_TIMEOUT, context.surveyor.read_current_catalog()).await;
+    }
+    let encoding_hash = find_current_clip(&context, |clip| clip.content == ContentId(content))?.encoding_hash;
+    let clip = context.library.load_pieces(encoding_hash, &[], Purpose::Fill).await?;
+    Ok(encode_cbor(&context.signing_key.sign(clip.file.manifest.clone())))
+}
