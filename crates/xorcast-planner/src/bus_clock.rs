@@ -13,7 +13,12 @@ use xorcast_admission::Conditions;
 use xorcast_proto::timing::FRAME_LIFETIME;
 use xorcast_proto::{OrderOutcome, PhoneId, RoundTag, Timestamp, VenueParameters, to_bytes_per_second};
 
+/// The airtime of a round at full effort. A new request waits for up to two rounds.
 pub const ROUND_DURATION: Duration = Duration::from_millis(50);
+/// The radio queues up to two rounds, which must stay well within [`FRAME_LIFETIME`].
+const MAX_ROUND_DURATION: Duration = Duration::from_millis(150);
+/// Rounds have [`MAX_ROUND_DURATION`] from this effort down.
+const LONGEST_ROUND_EFFORT: f64 = 0.5;
 pub const SAMPLES_PER_ROUND: usize = 3;
 /// A sample that is later than predicted by more than this indicates a slower bus.
 /// A sender is silent if its result is this much later than those of other senders.
@@ -24,6 +29,12 @@ const SETTLING_TIME: Duration = Duration::from_millis(60);
 const CONGESTION_MEMORY: Duration = Duration::from_secs(8);
 /// Lower limit on `speed`. It keeps a few samples flowing during an outage.
 const MIN_SPEED: f64 = 0.02;
+
+/// Returns the airtime of a round at `effort`, from 0 to 1. It is also how late the round may be before the bus idles.
+pub fn get_round_duration(effort: f64) -> Duration {
+    let share = ((1.0 - effort) / (1.0 - LONGEST_ROUND_EFFORT)).clamp(0.0, 1.0);
+    ROUND_DURATION + (MAX_ROUND_DURATION - ROUND_DURATION).mul_f64(share)
+}
 
 /// Counts rounds. Its low 16 bits are the [`RoundTag`].
 pub type RoundIndex = u64;
@@ -64,6 +75,8 @@ pub struct BusClock {
     control_delay: Duration,
     /// How much earlier than usual rounds are planned.
     pub lookahead: Duration,
+    /// See [`get_round_duration`].
+    pub round_duration: Duration,
     /// Estimated rate as a share of the configured rate.
     speed: f64,
     /// Recent orders per transmission: the share of transmissions that pay a turnaround.
@@ -87,6 +100,7 @@ impl BusClock {
             one_way_delay: parameters.control_rtt() / 2,
             control_delay: Duration::ZERO,
             lookahead: Duration::ZERO,
+            round_duration: ROUND_DURATION,
             speed: 1.0,
             turnaround_share: 0.5,
             free_at: now,
@@ -143,7 +157,7 @@ impl BusClock {
 
     /// Returns when the next round must be planned so that its orders reach the radio one round early.
     pub fn get_next_round_time(&self) -> Timestamp {
-        self.free_at - (self.one_way_delay + ROUND_DURATION + self.lookahead)
+        self.free_at - (self.one_way_delay + self.round_duration + self.lookahead)
     }
 
     /// Returns how long senders must hold the orders of a round that is planned at `now`.
@@ -254,15 +268,15 @@ impl BusClock {
             self.free_at += excess;
             // One late round can be a stalled host. Consecutive late rounds measure the bus.
             if now - self.congested_at < FRAME_LIFETIME {
-                let measured_speed = round_speed * ROUND_DURATION.div_duration_f64(ROUND_DURATION + excess);
+                let measured_speed = round_speed * self.round_duration.div_duration_f64(self.round_duration + excess);
                 self.speed = self.speed.min((self.speed + measured_speed) / 2.0).max(MIN_SPEED);
             }
             self.congested_at = now;
-        } else if due_at - now > ROUND_DURATION * 5 / 4 || now - self.congested_at > CONGESTION_MEMORY {
+        } else if due_at - now > self.round_duration * 5 / 4 || now - self.congested_at > CONGESTION_MEMORY {
             self.recover_speed(1.15);
         } else {
             // An early sample means that the queue has drained. Otherwise the estimate is near the real rate.
-            self.recover_speed(if due_at - now > ROUND_DURATION / 2 { 1.005 } else { 1.001 });
+            self.recover_speed(if due_at - now > self.round_duration / 2 { 1.005 } else { 1.001 });
         }
     }
 

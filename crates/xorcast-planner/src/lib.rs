@@ -35,6 +35,7 @@ mod tuning;
 mod weights;
 
 pub use admission::HANDOVER_TIME;
+pub use bus_clock::get_round_duration;
 pub use interface::*;
 pub use links::Link;
 pub use planner::Planner;

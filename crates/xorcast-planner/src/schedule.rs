@@ -126,6 +126,7 @@ pub struct CellSchedule {
     envelope: Envelope,
     /// For each of `bus_demands`.
     conditions: [Conditions; 2],
+    round_duration: Duration,
 }
 
 impl CellSchedule {
@@ -182,6 +183,9 @@ impl CellSchedule {
             origin_work.extend(list_costly_work(cell, &demands));
         }
         let conditions = [if origin_load == OriginLoad::Slack { rescue_conditions } else { conditions }, conditions];
+        // An obligation leaves the time for a round of the usual duration.
+        let excess_s = (clock.round_duration - ROUND_DURATION).as_secs_f64();
+        let conditions = conditions.map(|usual| Conditions { extra_time_s: usual.extra_time_s - excess_s, ..usual });
         let bus_demands = [by_deadline, by_due_time];
         Self {
             demands,
@@ -192,6 +196,7 @@ impl CellSchedule {
             overdue_steps,
             envelope,
             conditions,
+            round_duration: clock.round_duration,
         }
     }
 
@@ -200,7 +205,7 @@ impl CellSchedule {
         if !self.overdue_steps.is_empty() {
             let (steps, mut flows) = (std::mem::take(&mut self.overdue_steps), FlowMaxima::default());
             let rate: f64 = steps.iter().map(|step| flows.raise_flow(step.flow, step.count_transmissions())).sum();
-            let transmission_count = (MAX_PACE_LAG * rate * ROUND_DURATION.as_secs_f64()).ceil() as usize;
+            let transmission_count = (MAX_PACE_LAG * rate * self.round_duration.as_secs_f64()).ceil() as usize;
             return Some(Obligation { transmission_count, targets: steps.into_iter().map(|step| (step, 0)).collect() });
         }
         for demand in self.bus_demands.iter_mut().flatten().filter(|demand| !demand.is_deferred) {
@@ -418,6 +423,7 @@ mod tests {
         let step = find_pace_step(&exposed, 400.0, 20.0).unwrap();
         let conditions = Conditions { bus_rate: 1000.0, moving_share: 0.0, leaving_rate: 0.0, extra_time_s: 0.0 };
         let mut schedule = CellSchedule {
+            round_duration: ROUND_DURATION,
             demands: vec![covered, exposed],
             backlog_share: 0.0,
             origin_work: Vec::new(),

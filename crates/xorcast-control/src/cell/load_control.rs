@@ -1,26 +1,30 @@
-//! Reduces a planner's work while its replica is short of CPU: first the search, then new originals and
-//! progress reports, and last all new requests.
+//! Reduces a planner's work while its replica is short of CPU.
+//!
+//! First its effort falls: rounds become longer, are planned earlier, and have a smaller search and fewer senders. That
+//! lets rounds be late without an idle bus. Only a standing queue beyond that slack sheds new originals, in proportion
+//! to its length, and a still longer one sheds all new requests.
 //!
 //! The only evidence is the replica's own queue: how late its rounds end, and how long its inputs wait. A phone's delay
 //! is never evidence, because a suspended app or a slow link causes it beside an idle replica.
 
+use std::ops::Range;
 use std::time::Duration;
 
+use xorcast_planner::get_round_duration;
 use xorcast_proto::Timestamp;
 
-/// The search effort falls after a round that ends this long after it was due, and rises below half of this.
-const MAX_ROUND_DELAY: Duration = Duration::from_millis(30);
-/// The effort stays below this while about a sixth of the rounds are late. Shedding must start before all are,
-/// because it does not reduce the work of the requests that have been accepted.
-const MIN_USEFUL_EFFORT: f64 = 0.4;
-/// A round that is this late leaves the bus idle.
-const IDLING_ROUND_DELAY: Duration = Duration::from_millis(90);
+/// The effort falls after a round whose delay exceeds this share of its slack, and rises below half of this.
+const MAX_SLACK_SHARE: f64 = 0.6;
+/// A replica with a round that is this late tells its peers that it is overloaded.
+const REPORTED_ROUND_DELAY: Duration = Duration::from_millis(90);
 const WINDOW_DURATION: Duration = Duration::from_millis(500);
-/// The changes of the shed share after a window with and without overload.
-const SHEDDING_STEPS: (f64, f64) = (0.2, -0.05);
-/// The change after a window whose rounds all stayed within half of [`MAX_ROUND_DELAY`]. Nearer to that limit the
-/// share falls slowly, because an accepted request causes work for up to a deadline.
-const LOW_LOAD_STEP: f64 = -0.1;
+/// The standing delays over which the shed share rises from 0 to 1. The bus begins to idle in the middle of them.
+const SHEDDING_DELAYS: Range<Duration> = Duration::from_millis(100)..Duration::from_millis(200);
+/// The same for the refused share.
+const REFUSING_DELAYS: Range<Duration> = Duration::from_millis(200)..Duration::from_millis(400);
+/// The most that the shed share falls in a window, because an accepted request causes work for up to a deadline.
+const MAX_SHED_DECREASE: f64 = 0.1;
+const MAX_REFUSED_DECREASE: f64 = 0.2;
 
 pub(super) struct LoadControl {
     pub(super) search_effort: f64,
@@ -29,9 +33,8 @@ pub(super) struct LoadControl {
     /// The share of new requests that are refused without an admission.
     pub(super) refused_share: f64,
     window_end: Timestamp,
-    max_round_delay: Duration,
-    /// The window's rounds that have left the bus idle, less those that have not.
-    idling_round_excess: i32,
+    window_delays: Vec<Duration>,
+    previous_median_delay: Duration,
     has_overload_evidence: bool,
     next_overload_report_at: Timestamp,
 }
@@ -43,8 +46,8 @@ impl LoadControl {
             shed_share: 0.0,
             refused_share: 0.0,
             window_end: Timestamp(0),
-            max_round_delay: Duration::ZERO,
-            idling_round_excess: 0,
+            window_delays: Vec::new(),
+            previous_median_delay: Duration::ZERO,
             has_overload_evidence: false,
             next_overload_report_at: Timestamp(0),
         }
@@ -52,12 +55,12 @@ impl LoadControl {
 
     /// Additive increase, multiplicative decrease: the cells converge on equal shares of the available CPU time.
     pub(super) fn record_round_delay(&mut self, delay: Duration) {
-        self.max_round_delay = self.max_round_delay.max(delay);
-        self.idling_round_excess += if delay > IDLING_ROUND_DELAY { 1 } else { -1 };
-        self.has_overload_evidence |= delay > IDLING_ROUND_DELAY;
-        if delay > MAX_ROUND_DELAY {
-            self.search_effort *= 0.8;
-        } else if delay < MAX_ROUND_DELAY / 2 {
+        self.window_delays.push(delay);
+        self.has_overload_evidence |= delay > REPORTED_ROUND_DELAY;
+        let max_delay = get_round_duration(self.search_effort).mul_f64(MAX_SLACK_SHARE);
+        if delay > max_delay {
+            self.search_effort *= 0.85;
+        } else if delay < max_delay / 2 {
             self.search_effort = (self.search_effort + 0.02).min(1.0);
         }
     }
@@ -71,33 +74,26 @@ impl LoadControl {
         is_due
     }
 
+    /// The standing delay is the lower median of two consecutive windows, so a single stall sheds nothing.
     pub(super) fn update_shed_share(&mut self, now: Timestamp) {
         if now < self.window_end {
             return;
         }
         self.window_end = now + WINDOW_DURATION;
-        let round_delay = std::mem::take(&mut self.max_round_delay);
-        let lacks_cpu = round_delay > MAX_ROUND_DELAY && self.search_effort < MIN_USEFUL_EFFORT;
-        let is_idling = std::mem::take(&mut self.idling_round_excess) > 0;
-        let is_saturated = self.shed_share == 1.0 && is_idling;
-        let (increase, decrease) = SHEDDING_STEPS;
-        self.refused_share = add_step(self.refused_share, if is_saturated { increase } else { -increase });
-        let step = if is_idling {
-            2.0 * increase
-        } else if lacks_cpu || self.refused_share > 0.0 {
-            increase
-        } else if round_delay < MAX_ROUND_DELAY / 2 {
-            LOW_LOAD_STEP
-        } else {
-            decrease
-        };
-        self.shed_share = add_step(self.shed_share, step);
+        let mut delays = std::mem::take(&mut self.window_delays);
+        delays.sort_unstable();
+        let median_delay = delays.get(delays.len() / 2).copied().unwrap_or_default();
+        let standing_delay = median_delay.min(std::mem::replace(&mut self.previous_median_delay, median_delay));
+        self.shed_share = compute_share(standing_delay, SHEDDING_DELAYS, self.shed_share - MAX_SHED_DECREASE);
+        self.refused_share = compute_share(standing_delay, REFUSING_DELAYS, self.refused_share - MAX_REFUSED_DECREASE);
     }
 }
 
-/// Rounds the sum to hundredths, because the shares are compared with exactly 0 and 1.
-fn add_step(share: f64, step: f64) -> f64 {
-    (((share + step) * 100.0).round() / 100.0).clamp(0.0, 1.0)
+/// Returns the position of `delay` in `delays`, from 0 to 1, or `min_share` if that is higher.
+/// It is rounded to hundredths, because the shares are compared with exactly 0.
+fn compute_share(delay: Duration, delays: Range<Duration>, min_share: f64) -> f64 {
+    let share = delay.saturating_sub(delays.start).div_duration_f64(delays.end - delays.start);
+    (share.max(min_share).min(1.0) * 100.0).round() / 100.0
 }
 
 #[cfg(test)]
@@ -113,24 +109,31 @@ mod tests {
         }
     }
 
+    fn to_duration(time_ms: u64) -> Duration {
+        Duration::from_millis(time_ms)
+    }
+
     #[test]
     fn cpu_shortage_reduces_the_search_then_sheds_originals_then_refuses() {
         let mut control = LoadControl::new();
-        run_rounds(&mut control, |effort| (2 * MAX_ROUND_DELAY).mul_f64(effort));
-        assert!((0.25..=0.5).contains(&control.search_effort), "{}", control.search_effort);
+        run_rounds(&mut control, |_| to_duration(60));
+        assert!((0.4..=0.75).contains(&control.search_effort), "{}", control.search_effort);
         assert_eq!(control.shed_share, 0.0);
-        run_rounds(&mut control, |_| 2 * MAX_ROUND_DELAY);
-        assert_eq!((control.shed_share, control.refused_share), (1.0, 0.0));
-        run_rounds(&mut control, |_| 2 * IDLING_ROUND_DELAY);
-        assert_eq!(control.refused_share, 1.0);
-        (0..5).for_each(|_| run_rounds(&mut control, |_| Duration::ZERO));
+        for (delay_ms, expected_shares) in
+            [(100, (0.0, 0.0)), (130, (0.3, 0.0)), (200, (1.0, 0.0)), (300, (1.0, 0.5)), (400, (1.0, 1.0))]
+        {
+            run_rounds(&mut control, |_| to_duration(delay_ms));
+            assert_eq!((control.shed_share, control.refused_share), expected_shares, "{delay_ms} ms");
+            assert!(control.search_effort < 0.01, "{}", control.search_effort);
+        }
+        (0..2).for_each(|_| run_rounds(&mut control, |_| Duration::ZERO));
         assert_eq!((control.search_effort, control.shed_share, control.refused_share), (1.0, 0.0, 0.0));
     }
 
     #[test]
     fn severe_cpu_shortage_reduces_the_search_until_rounds_are_timely() {
         let mut control = LoadControl::new();
-        run_rounds(&mut control, |effort| (4 * MAX_ROUND_DELAY).mul_f64(effort));
+        run_rounds(&mut control, |effort| to_duration(360).mul_f64(effort));
         assert!((0.125..=0.25).contains(&control.search_effort), "{}", control.search_effort);
         assert_eq!(control.refused_share, 0.0);
     }
@@ -138,7 +141,7 @@ mod tests {
     #[test]
     fn search_and_admission_recover_within_60_rounds_of_a_saturation() {
         let mut control = LoadControl::new();
-        (0..2).for_each(|_| run_rounds(&mut control, |_| 2 * IDLING_ROUND_DELAY));
+        run_rounds(&mut control, |_| REFUSING_DELAYS.end);
         assert_eq!((control.shed_share, control.refused_share), (1.0, 1.0));
         run_rounds(&mut control, |_| Duration::ZERO);
         assert_eq!((control.search_effort, control.refused_share), (1.0, 0.0));
@@ -147,18 +150,24 @@ mod tests {
     #[test]
     fn shedding_ends_within_120_rounds_of_a_cpu_shortage() {
         let mut control = LoadControl::new();
-        run_rounds(&mut control, |_| 2 * MAX_ROUND_DELAY);
+        run_rounds(&mut control, |_| SHEDDING_DELAYS.end);
         assert!(control.shed_share > 0.9, "{}", control.shed_share);
-        (0..2).for_each(|_| run_rounds(&mut control, |_| Duration::ZERO));
-        assert_eq!(control.search_effort, 1.0);
-        assert_eq!(control.shed_share, 0.0, "known bug: shedding outlasts a CPU shortage by more than 6 s");
+        run_rounds(&mut control, |_| Duration::ZERO);
+        assert!((0.4..=0.5).contains(&control.shed_share), "{}", control.shed_share);
+        run_rounds(&mut control, |_| Duration::ZERO);
+        assert_eq!((control.search_effort, control.shed_share), (1.0, 0.0));
     }
 
     #[test]
-    fn shedding_ends_slowly_while_rounds_are_near_their_limit() {
+    fn single_stall_and_a_minority_of_late_rounds_shed_nothing() {
         let mut control = LoadControl::new();
-        run_rounds(&mut control, |_| 2 * MAX_ROUND_DELAY);
-        (0..2).for_each(|_| run_rounds(&mut control, |_| MAX_ROUND_DELAY * 3 / 4));
-        assert!((0.4..=0.5).contains(&control.shed_share), "{}", control.shed_share);
+        control.record_round_delay(to_duration(900));
+        control.update_shed_share(Timestamp(0));
+        assert_eq!((control.shed_share, control.refused_share), (0.0, 0.0));
+        for index in 1..200 {
+            control.record_round_delay(to_duration(if index % 3 == 0 { 300 } else { 10 }));
+            control.update_shed_share(Timestamp(0) + to_duration(50 * index));
+            assert_eq!((control.shed_share, control.refused_share), (0.0, 0.0));
+        }
     }
 }

@@ -9,7 +9,7 @@ use xorcast_proto::{CoordinatorMessage, Order, Priority, RoundTag, Timestamp};
 
 use super::Planner;
 use crate::PlannerOutput;
-use crate::bus_clock::{ROUND_DURATION, SAMPLES_PER_ROUND};
+use crate::bus_clock::{ROUND_DURATION, SAMPLES_PER_ROUND, get_round_duration};
 use crate::flow::defer_stalled_flows;
 use crate::request::Stage;
 use crate::round::{RoundPlan, RoundPlanner};
@@ -39,6 +39,7 @@ impl Planner {
         if now < self.next_round_at {
             return;
         }
+        self.clock.round_duration = get_round_duration(self.cell.search_effort);
         self.remove_silent_requests(now, |request| now - request.reported_at > ABANDON_TIMEOUT);
         let is_peering = self.cell.is_peering();
         // The origin has not finished these either. Their phones resume them, with new allowances and behind the others.
@@ -72,7 +73,6 @@ impl Planner {
         let mut schedule = CellSchedule::new(&self.cell, &self.clock, demands, origin_load);
         self.backlog_share = schedule.backlog_share;
         self.issue_grants(now, &schedule, outputs);
-        self.next_round_at = now + ROUND_DURATION;
         if may_order && now >= self.clock.get_next_round_time() {
             self.search_groups();
             let unplanned_counts = self.list_unplanned_counts(now, &schedule.demands);
@@ -80,7 +80,7 @@ impl Planner {
             let round_planner =
                 RoundPlanner::new(&mut self.cell, &mut self.pool, &mut self.matcher, &self.clock, weights);
             let plan = round_planner.plan_round(&mut schedule);
-            if plan.airtime_s < ROUND_DURATION.as_secs_f64() {
+            if plan.airtime_s < self.clock.round_duration.as_secs_f64() {
                 self.cell.plays.discard_backlog();
             }
             self.issue_orders(now, plan, outputs);
@@ -89,7 +89,8 @@ impl Planner {
                 self.cell.clips[self.cell.requests[slot].clip].invalidate_availability();
             }
         }
-        self.next_round_at = self.clock.get_next_round_time().clamp(now + ROUND_DURATION / 2, now + 2 * ROUND_DURATION);
+        let (min_gap, max_gap) = (self.clock.round_duration / 2, self.clock.round_duration + ROUND_DURATION);
+        self.next_round_at = self.clock.get_next_round_time().clamp(now + min_gap, now + max_gap);
     }
 
     /// Returns when to call [`Self::handle_timeout`]; `None` while no request is active.
