@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
@@ -10,6 +11,9 @@ use tokio::sync::Semaphore;
 use xorcast_control::{Session, SessionActivity, SessionId, TokenIds};
 use xorcast_net::{Claims, DatagramPath, DatagramServer, MessageSender, get_timestamp};
 use xorcast_proto::{CoordinatorMessage, PhoneId, PhoneMessage};
+
+/// No opt-out waits for it, because each round first reads the socket.
+const DATAGRAM_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub struct Connection {
     pub session: SessionId,
@@ -48,10 +52,15 @@ struct Connections {
     phones_by_channel: FxHashMap<u64, PhoneId>,
 }
 
-#[derive(Default)]
 pub struct PhoneTable {
     connections: RwLock<Connections>,
     datagrams: DatagramServer,
+}
+
+impl Default for PhoneTable {
+    fn default() -> Self {
+        Self { connections: RwLock::default(), datagrams: DatagramServer::with_poll_interval(DATAGRAM_POLL_INTERVAL) }
+    }
 }
 
 impl PhoneTable {

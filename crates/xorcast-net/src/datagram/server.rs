@@ -2,13 +2,13 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
 use socket2::{Domain, Socket, Type};
 use tokio::io::Interest;
-use tokio::net::UdpSocket;
 use xorcast_proto::cbor::{DecodeCbor, EncodeCbor};
 use xorcast_proto::{DatagramKey, Timestamp};
 
@@ -22,16 +22,25 @@ const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 /// A reader returns after this many datagrams, so that a flood cannot keep its thread.
 const MAX_READ_COUNT: usize = 1024;
 const BIND_RETRY_INTERVAL: Duration = Duration::from_secs(30);
+const REGISTRATION_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub struct DatagramServer {
-    /// Tokio's handle reads only after the runtime has polled it. The other one is the same socket, and reads at once.
-    socket: OnceLock<(UdpSocket, std::net::UdpSocket)>,
+    socket: OnceLock<UdpSocket>,
+    /// While datagrams keep arriving, the socket is read at this interval, so that they wake no thread.
+    poll_interval: Option<Duration>,
+    /// A datagram has been read since the last poll.
+    is_active: AtomicBool,
     /// Locked from the reception of a datagram until it has been handled.
     buffer: Mutex<Vec<u8>>,
 }
 
 impl DatagramServer {
+    /// Returns a server whose datagrams can wait for up to `poll_interval`.
+    pub fn with_poll_interval(poll_interval: Duration) -> Self {
+        Self { poll_interval: Some(poll_interval), ..Self::default() }
+    }
+
     /// Passes the channel ID, the source and the bytes of each datagram on `address` to `handle_datagram`.
     /// While the port cannot be opened, all paths stay closed.
     pub async fn receive_datagrams(
@@ -39,7 +48,7 @@ impl DatagramServer {
         address: SocketAddr,
         handle_datagram: impl Fn(u64, SocketAddr, &mut [u8]),
     ) -> Infallible {
-        let (socket, _) = loop {
+        let socket = loop {
             match bind_socket(address) {
                 Ok(socket) => break self.socket.get_or_init(|| socket),
                 Err(error) => tracing::warn!(%address, %error, "cannot open the UDP port; its messages use TCP"),
@@ -47,28 +56,61 @@ impl DatagramServer {
             tokio::time::sleep(BIND_RETRY_INTERVAL).await;
         };
         loop {
+            match self.poll_interval {
+                Some(interval) if self.is_active.swap(false, Ordering::Relaxed) => {
+                    tokio::time::sleep(interval).await;
+                    while !self.read_queued_datagrams(&handle_datagram) {
+                        tokio::task::yield_now().await;
+                    }
+                }
+                _ => {
+                    if let Err(error) = self.read_on_arrival(socket, &handle_datagram).await {
+                        tracing::debug!(%address, %error, "cannot wait for datagrams");
+                        tokio::time::sleep(REGISTRATION_RETRY_INTERVAL).await;
+                        self.read_queued_datagrams(&handle_datagram);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Reads each datagram at once. With a `poll_interval`, it returns after the first ones.
+    async fn read_on_arrival(
+        &self,
+        socket: &UdpSocket,
+        handle_datagram: impl Fn(u64, SocketAddr, &mut [u8]),
+    ) -> io::Result<()> {
+        // While it exists, each received and each sent datagram wakes a thread.
+        let registration = tokio::net::UdpSocket::from_std(socket.try_clone()?)?;
+        loop {
             let read_datagrams = || match self.read_queued_datagrams(&handle_datagram) {
-                true => Err(io::ErrorKind::WouldBlock.into()),
-                false => Ok(()),
+                true if self.poll_interval.is_none() || !self.is_active.load(Ordering::Relaxed) => {
+                    Err(io::ErrorKind::WouldBlock.into())
+                }
+                _ => Ok(()),
             };
-            _ = socket.async_io(Interest::READABLE, read_datagrams).await;
+            registration.async_io(Interest::READABLE, read_datagrams).await?;
+            if self.poll_interval.is_some() {
+                return Ok(());
+            }
             tokio::task::yield_now().await;
         }
     }
 
     /// Returns `None` until [`Self::receive_datagrams`] has opened the port.
     pub fn get_local_address(&self) -> Option<SocketAddr> {
-        self.socket.get()?.1.local_addr().ok()
+        self.socket.get()?.local_addr().ok()
     }
 
     /// Handles the datagrams in the socket's queue without waiting for more. Returns whether it has reached the end.
     pub fn read_queued_datagrams(&self, handle_datagram: impl Fn(u64, SocketAddr, &mut [u8])) -> bool {
-        let Some((_, socket)) = self.socket.get() else { return true };
+        let Some(socket) = self.socket.get() else { return true };
         let buffer = &mut *self.buffer.lock().expect("no holder of the buffer panics");
         buffer.resize(MAX_DATAGRAM_BYTES, 0);
         for _ in 0..MAX_READ_COUNT {
             match socket.recv_from(buffer) {
                 Ok((byte_count, source)) => {
+                    self.is_active.store(true, Ordering::Relaxed);
                     let datagram = &mut buffer[..byte_count];
                     read_channel_id(datagram).into_iter().for_each(|id| handle_datagram(id, source, datagram));
                 }
@@ -80,7 +122,7 @@ impl DatagramServer {
     }
 }
 
-fn bind_socket(address: SocketAddr) -> io::Result<(UdpSocket, std::net::UdpSocket)> {
+fn bind_socket(address: SocketAddr) -> io::Result<UdpSocket> {
     let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
     // Some systems refuse a size above their limit, and keep their default.
     _ = (socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES), socket.set_send_buffer_size(SOCKET_BUFFER_BYTES));
@@ -89,7 +131,7 @@ fn bind_socket(address: SocketAddr) -> io::Result<(UdpSocket, std::net::UdpSocke
     }
     socket.set_nonblocking(true)?;
     socket.bind(&address.into())?;
-    Ok((UdpSocket::from_std(socket.try_clone()?.into())?, socket.into()))
+    Ok(socket.into())
 }
 
 /// The channel to one client.
@@ -148,6 +190,6 @@ impl DatagramPath {
 
     fn send_packet<T: EncodeCbor>(&self, server: &DatagramServer, address: SocketAddr, packet: &Packet<T>) -> bool {
         let datagram = self.cipher.seal_packet(packet).zip(server.socket.get());
-        datagram.is_some_and(|(datagram, (_, socket))| socket.send_to(&datagram, address).is_ok())
+        datagram.is_some_and(|(datagram, socket)| socket.send_to(&datagram, address).is_ok())
     }
 }
