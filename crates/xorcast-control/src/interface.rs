@@ -130,6 +130,8 @@ pub struct PlannerSummary {
     /// The replica is unavailable, and waits for a successor.
     #[n(4)]
     pub is_leaving: bool,
+    #[n(5)]
+    pub sharer_count: u32,
 }
 
 /// Drivers only forward these.

@@ -2,6 +2,9 @@
 //!
 //! The kernel of a suspended phone still acknowledges packets, so only the absence of messages shows a suspension.
 //! A phone with an open request keeps its connection, because a disconnection would release the request's capacity.
+//!
+//! A replica keeps a quarter of its files free for handshakes and for the phones of a failed peer. In a live match, it
+//! does so only at the cost of connections that neither it nor a takeover needs.
 
 use std::time::Duration;
 
@@ -16,12 +19,14 @@ const MAX_IDLE_SILENCE: Duration = Duration::from_secs(120);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A connection stays open this long after a message, which can be an undecided request.
 const MIN_SILENCE: Duration = DECISION_TIMEOUT;
-/// A phone that has announced a suspension, but still runs, connects again after about this long.
-const SUSPENDED_RECONNECT_DELAY: Duration = Duration::from_secs(600);
+/// A phone that needs no connection until it resumes, requests or starts to share connects again after about this long.
+const UNNEEDED_RECONNECT_DELAY: Duration = Duration::from_secs(600);
 /// The same for a phone that has made room for another one.
 const DISPLACED_RECONNECT_DELAY: Duration = Duration::from_secs(30);
 /// Replaces it outside a live match, where no cell needs senders, and each return costs a handshake and another phone.
 const IDLE_RECONNECT_DELAY: Duration = Duration::from_secs(90);
+/// Dispensable connections are closed above this share of [`SessionLimits::max_session_count`].
+const TARGET_SESSION_SHARE: f64 = 0.75;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SessionAction {
@@ -38,18 +43,27 @@ pub struct SessionActivity {
     last_message_at: Timestamp,
     probed_at: Option<Timestamp>,
     has_announced_suspension: bool,
+    is_sharing: bool,
     is_disconnected: bool,
 }
 
 impl SessionActivity {
     pub fn new(now: Timestamp) -> Self {
-        Self { last_message_at: now, probed_at: None, has_announced_suspension: false, is_disconnected: false }
+        Self {
+            last_message_at: now,
+            probed_at: None,
+            has_announced_suspension: false,
+            is_sharing: false,
+            is_disconnected: false,
+        }
     }
 
     pub fn record_message(&mut self, now: Timestamp, message: &PhoneMessage) {
         (self.last_message_at, self.probed_at) = (now, None);
-        if let PhoneMessage::SetSuspended { is_suspended } = *message {
-            self.has_announced_suspension = is_suspended;
+        match message {
+            PhoneMessage::SetSuspended { is_suspended } => self.has_announced_suspension = *is_suspended,
+            PhoneMessage::Status(status) => self.is_sharing = status.is_sharing,
+            _ => {}
         }
     }
 
@@ -77,6 +91,17 @@ pub struct ReviewedSession {
     pub is_planned: bool,
 }
 
+/// What a connection is good for, least first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum SessionUse {
+    /// The phone's `Status` is overdue.
+    Overdue,
+    /// A takeover would need nothing from the phone.
+    IdleStandby,
+    SharerStandby,
+    Planned,
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct SessionLimits {
     pub max_session_count: usize,
@@ -87,8 +112,7 @@ pub struct SessionLimits {
 impl SessionLimits {
     /// Returns the actions for `sessions`, by index. `has_open_request` also takes an index.
     ///
-    /// Above the limit, it disconnects first the phones whose `Status` is overdue, then those that have this replica only
-    /// as a standby, and in each group those that have been silent for the longest time.
+    /// It displaces sessions in the order of [`SessionUse`], and among equal ones those with the longest silence.
     pub fn review_sessions(
         self,
         now: Timestamp,
@@ -99,6 +123,7 @@ impl SessionLimits {
             true => (STATUS_INTERVAL * self.replicas_per_phone as u32 + STATUS_TOLERANCE, DISPLACED_RECONNECT_DELAY),
             false => (MAX_IDLE_SILENCE, IDLE_RECONNECT_DELAY),
         };
+        let target_count = (TARGET_SESSION_SHARE * self.max_session_count as f64).ceil() as usize;
         let (mut actions, mut displaceable) = (Vec::new(), Vec::new());
         let disconnect = |index, reconnect_after| (index, SessionAction::Disconnect { reconnect_after });
         for (index, &ReviewedSession { activity, is_planned }) in sessions.iter().enumerate() {
@@ -107,21 +132,30 @@ impl SessionLimits {
                 continue;
             }
             if activity.has_announced_suspension {
-                actions.extend((!has_open_request(index)).then(|| disconnect(index, SUSPENDED_RECONNECT_DELAY)));
+                actions.extend((!has_open_request(index)).then(|| disconnect(index, UNNEEDED_RECONNECT_DELAY)));
             } else if activity.probed_at.is_some_and(|probed_at| now - probed_at >= PROBE_TIMEOUT) {
                 // The phone reads the message only when it runs again.
                 actions.extend((!has_open_request(index)).then(|| disconnect(index, Duration::ZERO)));
-            } else if silence >= max_silence || sessions.len() > self.max_session_count {
-                displaceable.push((silence < max_silence, is_planned, activity.last_message_at, index));
+            } else if silence >= max_silence || sessions.len() > target_count {
+                let session_use = match (is_planned, activity.is_sharing) {
+                    _ if silence >= max_silence => SessionUse::Overdue,
+                    (false, false) => SessionUse::IdleStandby,
+                    (false, true) => SessionUse::SharerStandby,
+                    (true, _) => SessionUse::Planned,
+                };
+                displaceable.push((session_use, activity.last_message_at, index));
             }
         }
-        let mut excess_count = (sessions.len() - actions.len()).saturating_sub(self.max_session_count);
+        let mut session_count = sessions.len() - actions.len();
         displaceable.sort_unstable();
-        for (is_punctual, _, _, index) in displaceable {
-            if excess_count > 0 && !has_open_request(index) {
-                excess_count -= 1;
-                actions.push(disconnect(index, displaced_delay));
-            } else if !is_punctual && sessions[index].activity.probed_at.is_none() {
+        for (session_use, _, index) in displaceable {
+            let is_needed = self.is_match_live && session_use >= SessionUse::SharerStandby;
+            let max_count = if is_needed { self.max_session_count } else { target_count };
+            if session_count > max_count && !has_open_request(index) {
+                session_count -= 1;
+                let is_idle = session_use == SessionUse::IdleStandby;
+                actions.push(disconnect(index, if is_idle { UNNEEDED_RECONNECT_DELAY } else { displaced_delay }));
+            } else if session_use == SessionUse::Overdue && sessions[index].activity.probed_at.is_none() {
                 actions.push((index, SessionAction::Probe));
             }
         }
@@ -179,7 +213,7 @@ mod tests {
     #[test]
     fn announced_suspension_needs_no_probe() {
         let get_message = |time_s, _| (time_s == 5).then_some(PhoneMessage::SetSuspended { is_suspended: true });
-        let disconnect = SessionAction::Disconnect { reconnect_after: SUSPENDED_RECONNECT_DELAY };
+        let disconnect = SessionAction::Disconnect { reconnect_after: UNNEEDED_RECONNECT_DELAY };
         assert_eq!(list_actions(LIMITS, 0, get_message), [(8, disconnect)]);
         assert_eq!(list_actions(LIMITS, 15, get_message), [(15, disconnect)]);
     }
@@ -197,14 +231,33 @@ mod tests {
         // Session 0 has a request, and session 5 may have an undecided one.
         let sessions =
             [(1, false), (15, true), (20, false), (5, true), (18, false), (29, false)].map(|(time_s, is_planned)| {
-                ReviewedSession { activity: SessionActivity::new(to_timestamp(time_s)), is_planned }
+                let activity = SessionActivity { is_sharing: true, ..SessionActivity::new(to_timestamp(time_s)) };
+                ReviewedSession { activity, is_planned }
             });
         for max_session_count in 0..=6 {
             let limits = SessionLimits { max_session_count, ..LIMITS };
             let mut actions = limits.review_sessions(to_timestamp(30), &sessions, |index| index == 0);
             actions.retain(|(_, action)| *action != SessionAction::Probe);
             let indexes = Vec::from_iter(actions.into_iter().map(|(index, _)| index));
-            assert_eq!(indexes, [3, 4, 2, 1][..(6 - max_session_count).min(4)]);
+            assert_eq!(indexes, [3, 4, 2, 1][..(6 - max_session_count).clamp(1, 4)]);
         }
+    }
+
+    /// Each of five replicas has a fifth of 45,000 running phones as their planner, and a fifth as their standby.
+    #[test]
+    fn largest_venue_keeps_its_sharers_and_a_fifth_of_the_files_free() {
+        let sessions = Vec::from_iter((0..18_000).map(|index| ReviewedSession {
+            activity: SessionActivity { is_sharing: index % 10 < 7, ..SessionActivity::new(to_timestamp(20)) },
+            is_planned: index < 9000,
+        }));
+        let limits = SessionLimits { max_session_count: 18_900, ..LIMITS };
+        let actions = limits.review_sessions(to_timestamp(30), &sessions, |_| false);
+        assert_eq!(sessions.len() - actions.len(), 15_300);
+        for (index, action) in actions {
+            assert!(!sessions[index].is_planned && !sessions[index].activity.is_sharing);
+            assert_eq!(action, SessionAction::Disconnect { reconnect_after: UNNEEDED_RECONNECT_DELAY });
+        }
+        let limits = SessionLimits { is_match_live: false, ..limits };
+        assert_eq!(sessions.len() - limits.review_sessions(to_timestamp(30), &sessions, |_| false).len(), 14_175);
     }
 }

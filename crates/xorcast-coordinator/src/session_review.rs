@@ -56,7 +56,7 @@ fn disconnect_idle_phones(context: &Context, max_session_count: usize) {
         phones.push((state.router.get_phone(), connection.session));
         sessions.push(ReviewedSession { activity: state.activity, is_planned });
     });
-    let replicas_per_phone = context.get_latest_config().list_phone_replicas(Default::default()).count();
+    let replicas_per_phone = context.get_latest_config().count_phone_replicas();
     let is_match_live = context.venue.read_state().get_phase() == Phase::Live;
     let (now, limits) = (get_timestamp(), SessionLimits { max_session_count, replicas_per_phone, is_match_live });
     let has_open_request = |index: usize| context.venue.read_state().has_open_request(phones[index].0);

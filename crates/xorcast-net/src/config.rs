@@ -15,6 +15,9 @@ use xorcast_proto::{CellId, ReleaseVersion, ReplicaIndex, VenueParameters, list_
 use crate::redaction::describe_toml_error;
 use crate::{Address, AdvertisedAddresses, BaseUrl, InvalidSetting, ServerRole, validate_config};
 
+/// Three quarters of a common limit of 20,000 open files.
+const DEFAULT_CONNECTIONS_PER_REPLICA: usize = 15_000;
+
 /// File name of the cluster configuration within the directory that `xorcast init` creates.
 pub const CONFIG_FILE: &str = "cluster.toml";
 
@@ -27,9 +30,8 @@ pub struct ClusterConfig {
     /// Makes phones add `venue.control_rtt_ms` to their connections. For tests on a network without that latency.
     #[serde(default)]
     pub emulate_control_rtt: bool,
-    /// A phone connects to only this many replicas: its cell's default planner and first standbys. It saves the
-    /// replicas' file descriptors, so set it when the phones outnumber those. It is off by default because a cell
-    /// refuses requests while all of these replicas are down (journal/phone-process.md).
+    /// A phone connects to only this many replicas while it reaches any of them: its cell's default planner and first
+    /// standbys. [`Self::count_phone_replicas`] has the default.
     #[serde(default)]
     pub replicas_per_phone: Option<usize>,
     /// The replicas refuse phones with an earlier version of the library.
@@ -207,7 +209,18 @@ impl ClusterConfig {
 
     /// Lists the replicas to which a phone in `cell` connects.
     pub fn list_phone_replicas(&self, cell: CellId) -> impl Iterator<Item = ReplicaIndex> + use<> {
-        list_successors(cell, self.coordinators.len() as u8).take(self.replicas_per_phone.unwrap_or(usize::MAX))
+        list_successors(cell, self.coordinators.len() as u8).take(self.count_phone_replicas())
+    }
+
+    /// By default, a phone connects to all of three replicas, and to as many of five as their open files permit.
+    pub fn count_phone_replicas(&self) -> usize {
+        let replica_count = self.coordinators.len();
+        let phone_count = self.venue.cell_count as usize * self.venue.phones_per_cell as usize;
+        let default_count = match replica_count {
+            ..=3 => replica_count,
+            _ => (DEFAULT_CONNECTIONS_PER_REPLICA * replica_count / phone_count.max(1)).max(2),
+        };
+        self.replicas_per_phone.unwrap_or(default_count).min(replica_count)
     }
 
     /// Returns the round trip time that a phone adds to its connections: zero without `emulate_control_rtt`.

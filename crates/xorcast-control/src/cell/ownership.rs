@@ -46,7 +46,7 @@ const REPORTED_CLAIM_INTERVAL: Duration = Duration::from_secs(2);
 /// When takeovers do not end the reports, the network or all replicas are overloaded, and each takeover adds load.
 /// The time for which reports cannot replace a running planner then doubles up to this limit.
 const MAX_REPORT_BACKOFF: Duration = Duration::from_secs(8);
-/// A standby with fewer than half of the last planner's phones waits this long for the phones to call another one.
+/// A standby without half of the last planner's phones or sharers waits this long for the phones to call another one.
 const INCOMPLETE_STANDBY_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -100,8 +100,9 @@ pub(super) struct Ownership {
     busy_hold_down: Duration,
     hold_down: Duration,
     view: OwnershipView,
-    /// That of the last peer planner, until this replica claims the cell.
+    /// Those of the last peer planner, until this replica claims the cell.
     peer_phone_count: usize,
+    peer_sharer_count: usize,
     /// When the last peer planner failed or began to leave.
     peer_lost_at: Timestamp,
     own_epoch: Option<Epoch>,
@@ -144,6 +145,7 @@ impl Ownership {
             hold_down: MIN_HOLD_DOWN,
             view: OwnershipView::default(),
             peer_phone_count: 0,
+            peer_sharer_count: 0,
             peer_lost_at: now,
             own_epoch: None,
             claimed_at: None,
@@ -178,6 +180,7 @@ impl Ownership {
         let previous = std::mem::replace(&mut self.view, view);
         if let Some(planner) = view.peer_planner {
             self.peer_phone_count = planner.phone_count as usize;
+            self.peer_sharer_count = planner.sharer_count as usize;
         }
         if previous.peer_planner.is_some_and(|planner| !planner.is_leaving) {
             self.peer_lost_at = now;
@@ -279,8 +282,13 @@ impl Ownership {
         is_plausible
     }
 
-    /// Returns what the caller must do now. `phone_count` counts the cell's phones that are connected to this replica.
-    pub(super) fn poll_decision(&mut self, now: Timestamp, phone_count: usize, is_live: bool) -> Option<Decision> {
+    /// Returns what the caller must do now. The counts are those of the cell's phones that are connected to this replica.
+    pub(super) fn poll_decision(
+        &mut self,
+        now: Timestamp,
+        (phone_count, sharer_count): (usize, usize),
+        is_live: bool,
+    ) -> Option<Decision> {
         self.unanswered_request.take_if(|(_, received_at)| now - *received_at >= COMMIT_TIMEOUT);
         if let Some((phone, received_at)) = self.unanswered_request {
             self.record_planner_message(now, phone, phone_count);
@@ -302,7 +310,9 @@ impl Ownership {
             }
         }
         // The other phones would get no orders. They have not noticed that a partition ended their connections.
-        let is_incomplete = phone_count > 0 && 2 * phone_count < self.peer_phone_count;
+        // A standby that is short of files has only the sharers and the requesters.
+        let is_incomplete =
+            phone_count > 0 && 2 * phone_count < self.peer_phone_count && 2 * sharer_count <= self.peer_sharer_count;
         let stagger_delay = self.stagger_delay + if is_incomplete { self.last_stagger_delay } else { Duration::ZERO };
         if self.view.is_available && self.accept_unresponsive_reports(now, stagger_delay) {
             return Some(self.claim_cell(now));
@@ -385,7 +395,7 @@ impl Ownership {
         self.highest_counter = (self.highest_counter + 1).max(Epoch::get_min_counter(now));
         let epoch = Epoch { counter: self.highest_counter, replica: self.replica };
         self.own_epoch = Some(epoch);
-        self.peer_phone_count = 0;
+        (self.peer_phone_count, self.peer_sharer_count) = (0, 0);
         self.claimed_at = Some(now);
         self.confirmed_phones = None;
         self.probe = None;

@@ -339,6 +339,7 @@ fn reports_about_a_known_epoch_count_although_it_is_ahead_of_the_clock() {
     let summary = xorcast_control::PlannerSummary {
         epoch,
         phone_count: 20,
+        sharer_count: 20,
         has_open_requests: true,
         is_answered: false,
         is_leaving: false,

@@ -85,7 +85,7 @@ impl HostAssignment {
             is_operator: config.origins[0].http_address.host == host,
             coordinator_count: config.coordinators.iter().filter(|node| node.api_address.host == host).count(),
             origin_count: config.origins.iter().filter(|node| node.http_address.host == host).count(),
-            replicas_per_phone: config.replicas_per_phone,
+            replicas_per_phone: Some(config.count_phone_replicas()),
             phones: group_events(workload, phones.into_iter()),
         })
     }

@@ -12,7 +12,7 @@ use xorcast_origin_client::{FetchClient, FetchEvent};
 use xorcast_phone_core::OriginIndex;
 use xorcast_phone_core::placement::Placement;
 use xorcast_proto::timing::{HANDSHAKE_ROUND_TRIPS, STATUS_INTERVAL};
-use xorcast_proto::{CellId, ConfigUpdate, CoordinatorMessage, OriginRequest, ReplicaIndex};
+use xorcast_proto::{ConfigUpdate, CoordinatorMessage, OriginRequest, ReplicaIndex};
 
 use super::configuration::Credentials;
 use super::replica_sender::ReplicaSender;
@@ -21,10 +21,6 @@ use super::resumption::{ConnectionTester, REPLACEMENT_DELAY};
 /// Limit on a received message, and on the unsent bytes of one connection.
 const MAX_MESSAGE_BYTES: usize = 16 << 20;
 const RECONNECT_DELAYS: RangeInclusive<Duration> = Duration::from_millis(400)..=Duration::from_secs(20);
-/// A connection stays open this long after the phone has left its cell, so that the old planner learns of the move.
-const LINGER_DURATION: Duration = Duration::from_secs(1);
-/// A replica sends its configuration right after the handshake, unless that is at revision 0.
-const CONFIG_POLL_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl super::Driver {
     /// Runs a link for each replica, also for those that a later configuration adds.
@@ -36,24 +32,13 @@ impl super::Driver {
         }
     }
 
-    /// Keeps a connection to `replica` while the phone is in a cell that needs it.
+    /// Keeps a connection to `replica` while the phone needs it.
     async fn run_replica_link(self: Arc<Self>, replica: ReplicaIndex) {
         let get_address =
             |credentials: &Credentials| credentials.cluster.coordinators[usize::from(replica.0)].phone_address.clone();
         let mut updates = self.credentials.subscribe();
         loop {
-            tokio::select! {
-                () = self.wait_for_link_need(replica, true) => {}
-                () = self.poll_config_while_disconnected(replica, get_address) => {}
-            }
-            let wait_until_unneeded = async {
-                loop {
-                    self.wait_for_link_need(replica, false).await;
-                    if tokio::time::timeout(LINGER_DURATION, self.wait_for_link_need(replica, true)).await.is_err() {
-                        break;
-                    }
-                }
-            };
+            self.wait_for_selection(replica, true).await;
             let (mut network_changes, address) =
                 (self.network_changes.subscribe(), get_address(&self.get_credentials()));
             let wait_until_moved = async { drop(updates.wait_for(|latest| get_address(latest) != address).await) };
@@ -61,60 +46,15 @@ impl super::Driver {
                 () = wait_until_moved => self.set_replica_sender(replica, None),
                 _ = network_changes.changed() => self.set_replica_sender(replica, None),
                 () = self.maintain_replica_connection(replica, &address) => {}
-                () = wait_until_unneeded => self.set_replica_sender(replica, None),
+                () = self.wait_until_unneeded(replica) => self.set_replica_sender(replica, None),
             }
-        }
-    }
-
-    /// Asks a replica of other cells for the configuration, because those of the phone's own cell can have moved.
-    async fn poll_config_while_disconnected(
-        &self,
-        replica: ReplicaIndex,
-        get_address: impl Fn(&Credentials) -> Address,
-    ) {
-        let mut statuses = self.status.subscribe();
-        loop {
-            drop(statuses.wait_for(|status| status.connected_replica_count == 0).await);
-            // All phones of a cell lose their replicas together.
-            tokio::time::sleep(RECONNECT_DELAYS.end().mul_f64(0.25 + 0.75 * fastrand::f64())).await;
-            if statuses.borrow().connected_replica_count > 0 || self.has_deferred_link() {
-                continue;
-            }
-            let credentials = self.get_credentials();
-            let receive_update = async {
-                let address = get_address(&credentials);
-                let (mut reader, _writer) =
-                    credentials.replica_connector.connect(&address, MAX_MESSAGE_BYTES).await.ok()?;
-                loop {
-                    if let CoordinatorMessage::ConfigChanged(update) = reader.receive().await.ok()? {
-                        return Some(update);
-                    }
-                }
-            };
-            if let Ok(Some(update)) = tokio::time::timeout(CONFIG_POLL_TIMEOUT, receive_update).await {
-                self.apply_config_update(replica, *update);
-            }
+            self.set_replica_unreachable(replica, false);
         }
     }
 
     fn apply_config_update(&self, replica: ReplicaIndex, update: ConfigUpdate) {
         if let Err(error) = self.handle_config_update(update) {
             tracing::warn!(%replica, %error, "ignoring a replica's configuration");
-        }
-    }
-
-    /// Waits until the phone's cell and `replicas_per_phone` call for a connection to `replica`, or for none.
-    async fn wait_for_link_need(&self, replica: ReplicaIndex, is_needed: bool) {
-        let (mut cells, mut updates) = (self.cell.subscribe(), self.credentials.subscribe());
-        loop {
-            let cell: CellId = *cells.borrow_and_update();
-            if self.get_credentials().cluster.list_phone_replicas(cell).any(|listed| listed == replica) == is_needed {
-                return;
-            }
-            tokio::select! {
-                _ = cells.changed() => {}
-                _ = updates.changed() => {}
-            }
         }
     }
 
@@ -142,6 +82,7 @@ impl super::Driver {
                     connect().await
                 }
             };
+            self.set_replica_unreachable(replica, result.is_err());
             match result {
                 Ok((reader, writer)) => {
                     backoff.record_connection(get_timestamp());

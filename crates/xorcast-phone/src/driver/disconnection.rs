@@ -1,20 +1,13 @@
 //! The wait after a replica has closed a connection that the phone did not use.
 
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::sync::watch;
 
 use super::Driver;
 
-/// Counts in [`Driver::deferred_link_count`] while it exists.
-struct DeferredLink<'a>(&'a Driver);
-
-impl Drop for DeferredLink<'_> {
-    fn drop(&mut self) {
-        self.0.deferred_link_count.fetch_sub(1, Ordering::Relaxed);
-    }
-}
+/// Limit on the delay of a sharer. It can have started to share while the replica disconnected it as an idle phone.
+const MAX_SHARER_DELAY: Duration = Duration::from_secs(90);
 
 impl Driver {
     /// Waits for about `reconnect_after`, or until the phone needs a connection. Cancel safe.
@@ -24,17 +17,19 @@ impl Driver {
         if self.delivery.lock().has_requests() {
             return;
         }
-        self.deferred_link_count.fetch_add(1, Ordering::Relaxed);
-        let _link = DeferredLink(self);
+        let mut statuses = self.status.subscribe();
+        let was_sharing = statuses.borrow().is_sharing;
+        let delay = if was_sharing { reconnect_after.min(MAX_SHARER_DELAY) } else { reconnect_after };
+        let wait_for_new_sharing = async {
+            drop(statuses.wait_for(|status| !status.is_sharing).await);
+            drop(statuses.wait_for(|status| status.is_sharing).await);
+        };
         tokio::select! {
-            () = tokio::time::sleep((reconnect_after / 3).mul_f64(2.0 + fastrand::f64())) => {}
+            () = tokio::time::sleep((delay / 3).mul_f64(2.0 + fastrand::f64())) => {}
+            () = wait_for_new_sharing => {}
             _ = resumptions.changed() => {}
             _ = demands.changed() => {}
             Ok(()) = catalog_demands.changed() => {}
         }
-    }
-
-    pub(super) fn has_deferred_link(&self) -> bool {
-        self.deferred_link_count.load(Ordering::Relaxed) > 0
     }
 }

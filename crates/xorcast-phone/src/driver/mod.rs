@@ -21,6 +21,7 @@ mod quota;
 mod radio;
 mod read_ahead;
 mod rehearsal;
+mod replica_selection;
 mod replica_sender;
 mod resumption;
 mod saves;
@@ -28,8 +29,8 @@ mod scrubber;
 mod timer;
 mod transmissions;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
@@ -37,7 +38,7 @@ use tokio::task::JoinSet;
 use xorcast_net::{generate_random_bytes, get_thread_cpu_time};
 use xorcast_origin_client::FetchClient;
 use xorcast_phone_core::PhoneConfig;
-use xorcast_proto::{CellId, PhoneId, Timestamp};
+use xorcast_proto::{CellId, PhoneId, ReplicaIndex, Timestamp};
 
 use self::configuration::{Credentials, load_dialer, load_latest_credentials};
 use self::delivery::{DeliveryState, OutputQueues};
@@ -79,8 +80,8 @@ pub(crate) struct Driver {
     connection_demands: watch::Sender<()>,
     /// The app has given notice of its suspension, so placement demands no connection.
     is_suspended: std::sync::atomic::AtomicBool,
-    /// The replicas that have sent `Disconnect`, and to which the phone does not try to connect yet.
-    deferred_link_count: AtomicUsize,
+    /// The selected replicas whose last attempt to connect has failed.
+    unreachable_replicas: watch::Sender<BTreeSet<ReplicaIndex>>,
     /// Notified when the app runs again after a suspension.
     resumptions: watch::Sender<()>,
     /// Notified when a connection to a replica has died without a packet, as those to the origins then have.
@@ -166,7 +167,7 @@ impl Driver {
             connection_retries: watch::Sender::default(),
             connection_demands: watch::Sender::default(),
             is_suspended: false.into(),
-            deferred_link_count: AtomicUsize::new(0),
+            unreachable_replicas: watch::Sender::default(),
             resumptions: watch::Sender::default(),
             silent_failures: Notify::new(),
             invitations: Default::default(),

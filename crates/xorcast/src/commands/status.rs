@@ -82,12 +82,12 @@ async fn wait_for_redundancy(config: &ClusterConfig, token: &Token, timeout: Dur
     }
 }
 
-/// Returns what the ready replicas still wait for. With `replicas_per_phone`, their phone counts differ anyway.
+/// Returns what the ready replicas still wait for. Their phone counts differ anyway, unless phones connect to all.
 fn find_missing_service(reports: &[ReplicaReport], config: &ClusterConfig) -> Option<String> {
     let statuses = reports.iter().filter_map(get_status);
     let max_count = statuses.clone().map(|status| status.connected_phone_count).max().unwrap_or_default();
     let lacks_phones = |status: &&Status| 100 * status.connected_phone_count < MIN_PHONE_PERCENT * max_count;
-    let replica = statuses.filter(|_| config.replicas_per_phone.is_none()).find(lacks_phones);
+    let replica = statuses.filter(|_| config.count_phone_replicas() == config.coordinators.len()).find(lacks_phones);
     let dependency = replica.map(|status| format!("phones to reconnect to replica {}", status.replica));
     dependency.or_else(|| (!has_leader(reports)).then(|| "a leader".to_owned()))
 }
