@@ -42,7 +42,7 @@ static AUTHORIZATIONS: LazyLock<[FetchAuthorization; 3]> = LazyLock::new(|| {
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let Ok(Some((index, query))) = cbor::decode_cbor::<(u8, _)>(bytes) else { return };
     let Some(authorization) = AUTHORIZATIONS.get(usize::from(index)) else { return };
-    let request = OriginRequest::Fetch { id: 1, authorization: Box::new(authorization.clone()), query };
+    let request = OriginRequest::Fetch { id: 1, authorization: Box::new(authorization.clone()), query, channel: None };
     let (mut source, mut outputs) = (MemorySource::default(), Vec::new());
     source.insert_clip(CLIP.clone());
     let mut origin = Origin::new(Timestamp(0), OriginConfig::new(&VenueParameters::reference(1000), 0, 1, 3), source);

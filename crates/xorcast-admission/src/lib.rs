@@ -11,6 +11,7 @@
 //! In a cell that mostly has plays, [`compute_playback_price`] does.
 
 mod arrivals;
+mod channel_ledger;
 mod demand;
 mod envelope;
 mod feasibility;
@@ -28,6 +29,7 @@ pub mod time_budget;
 mod watch_times;
 
 pub use arrivals::{ArrivalCounts, ArrivalHistory, ArrivalReport, get_second};
+pub use channel_ledger::{ChannelBooking, ChannelClaim, ChannelLedger, ChannelLoad, ChannelReport};
 pub use demand::{Demand, group_by_request};
 pub use envelope::{Envelope, HEADROOM, Scenario};
 pub use feasibility::Limits;

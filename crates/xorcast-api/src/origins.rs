@@ -1,11 +1,11 @@
 //! What origins and the coordinator tell each other about the clips that origins hold.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use xorcast_proto::{ContentId, Hash};
+use xorcast_proto::{ChannelId, ContentId, Hash};
 
 /// An origin that can serve sends each replica an [`OriginReport`] at this interval.
 pub const ORIGIN_REPORT_INTERVAL: Duration = Duration::from_millis(200);
@@ -34,6 +34,10 @@ pub struct OriginReport {
     pub origin_index: u8,
     /// The files of the catalog that are absent or damaged on this origin.
     pub missing_contents: BTreeSet<ContentId>,
+    /// The goodput in bytes per second of each channel on which other traffic leaves less than the configured one.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schemars(with = "BTreeMap<u64, u64>")]
+    pub channel_rates: BTreeMap<ChannelId, u64>,
 }
 
 /// The committed view of one origin.

@@ -89,6 +89,9 @@ pub enum Command {
         booking: Option<Booking>,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         play: Option<AdmittedPlay>,
+        /// The request's claim on its Wi-Fi channel. The admission is refused if the channel cannot meet it.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        channel_booking: Option<Box<xorcast_admission::ChannelBooking>>,
     },
     /// Closes requests that their phones have ended.
     CloseRequests(Vec<RequestId>),
@@ -131,6 +134,8 @@ pub enum Command {
     },
     /// Updates a cell's load in the origin ledger between its admissions.
     RecordLoad(CellLoad),
+    /// Updates claims in the channel ledger between admissions. It skips the requests that have ended.
+    RecordChannels(xorcast_admission::ChannelReport),
     /// Skips the requests that have ended, or of which another planner has heard more recently.
     RecordReservations(Vec<(RequestId, Reservation)>),
     /// Adds a cell's requests to the history from which planners derive their prices.
@@ -224,6 +229,9 @@ pub struct OriginHealth {
     pub is_alive: bool,
     /// According to its latest report. A clip that is newer than the report has just been uploaded, and counts as held.
     pub missing_contents: BTreeSet<ContentId>,
+    /// See [`xorcast_api::OriginReport::channel_rates`].
+    #[serde(default, skip_serializing_if = "std::collections::BTreeMap::is_empty")]
+    pub channel_rates: std::collections::BTreeMap<xorcast_proto::ChannelId, u64>,
 }
 
 /// A report with keyed hashes in place of the phone's ID. The key is in neither the log nor a backup.

@@ -140,6 +140,11 @@ impl Phone {
         self.call_phone(|phone| phone.set_cell(cell.map(CellId)))
     }
 
+    /// Tells the venue the Wi-Fi channel of the phone's access point, or none on another network.
+    pub fn set_channel(&self, channel: Option<u64>) -> Result<(), PhoneError> {
+        self.call_phone(|phone| phone.set_channel(channel.map(xorcast_phone::ChannelId)))
+    }
+
     /// Requests the current version of a clip in its original rendition.
     pub fn request_clip(&self, clip_id: &str) -> Result<ClipRequest, PhoneError> {
         self.call_phone(|phone| ClipRequest(phone.request_clip(clip_id)))

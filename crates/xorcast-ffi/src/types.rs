@@ -22,6 +22,9 @@ pub struct PhoneOptions {
     /// Limit on everything stored except requested clips.
     pub quota_bytes: u64,
     pub radio: Radio,
+    /// The Wi-Fi channel of the ticketed seat. It applies until the first `set_channel`.
+    #[uniffi(default = None)]
+    pub ticket_channel: Option<u64>,
 }
 
 #[derive(uniffi::Enum)]
@@ -47,7 +50,8 @@ impl TryFrom<PhoneOptions> for xorcast_phone::PhoneOptions {
     type Error = PhoneError;
 
     fn try_from(options: PhoneOptions) -> Result<Self, PhoneError> {
-        let PhoneOptions { cluster_config, token, data_directory, ticket_cell, quota_bytes, radio } = options;
+        let PhoneOptions { cluster_config, token, data_directory, ticket_cell, quota_bytes, radio, ticket_channel } =
+            options;
         let cluster = parse_cluster_config(&cluster_config)?;
         let radio = match radio {
             Radio::Disabled => RadioBackEnd::None,
@@ -60,6 +64,7 @@ impl TryFrom<PhoneOptions> for xorcast_phone::PhoneOptions {
         };
         Ok(Self {
             radio,
+            ticket_channel: ticket_channel.map(xorcast_phone::ChannelId),
             ..Self::new(cluster, token.as_str().into(), data_directory.into(), CellId(ticket_cell), quota_bytes)
         })
     }

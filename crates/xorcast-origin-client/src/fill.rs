@@ -10,14 +10,16 @@ use tokio::time::{Instant, timeout};
 use xorcast_api::ErrorBody;
 use xorcast_coding::{VerifyingKey, digest_piece, digest_piece_list, format_hash, validate_manifest};
 use xorcast_net::{Address, ClusterConfig, ConfigError, Dialer, ServerRole, Token, build_client_tls};
-use xorcast_proto::{ContentId, FillGrant, Geometry, Hash, Manifest, PieceIndex, Signed, cbor};
+use xorcast_proto::{
+    ChannelId, ContentId, FillGrant, Geometry, Hash, Manifest, PhoneId, PieceIndex, Signed, cbor, list_origins,
+};
 
 use crate::cdn::CdnClient;
 use crate::fill_objects::{AUTHORIZATIONS_PATH, Authorizations, MAX_AUTHORIZED_CLIPS, ObjectPart};
 use crate::http_connection::{HttpConnection, Transport, TransportError};
 use crate::protocol::{
-    FILL_GRANT_HEADER, FILL_PART_SEPARATOR, FILL_SIGNATURE_BYTES, FillPart, FillResource, MANIFESTS_PATH,
-    OFFLINE_PLAY_HEADER, format_fill_grant, format_resource_path, get_max_fill_pieces,
+    CHANNEL_HEADER, FILL_GRANT_HEADER, FILL_PART_SEPARATOR, FILL_SIGNATURE_BYTES, FillPart, FillResource,
+    MANIFESTS_PATH, OFFLINE_PLAY_HEADER, format_fill_grant, format_resource_path, get_max_fill_pieces,
 };
 
 const MAX_AUTHORIZATIONS_BYTES: usize = 64 << 10;
@@ -41,6 +43,7 @@ pub struct FillClient {
     transport: Transport,
     addresses: Vec<Address>,
     origin_index: usize,
+    channel: Option<ChannelId>,
     origin_key: VerifyingKey,
     geometry: Geometry,
     authorization: String,
@@ -56,6 +59,7 @@ impl FillClient {
             addresses: config.origins.iter().map(|origin| origin.http_address.clone()).collect(),
             // Token IDs are random, so the origins share the fill evenly.
             origin_index: token.read_unverified_claims().map_or(0, |claims| claims.id as usize % config.origins.len()),
+            channel: None,
             origin_key: config.trust.origin_key,
             geometry: config.venue.geometry,
             authorization: format!("Bearer {}", token.as_str()),
@@ -111,6 +115,14 @@ impl FillClient {
                 Err(error) => self.prepare_retry(&mut failure_count, error)?,
                 result => return result,
             }
+        }
+    }
+
+    /// Makes the next downloads start at the origin that schedules `channel`, where they yield to its requests.
+    pub fn set_channel(&mut self, channel: Option<ChannelId>) {
+        if std::mem::replace(&mut self.channel, channel) != channel && channel.is_some() {
+            self.connection.close();
+            self.origin_index = list_origins(PhoneId::default(), channel, self.addresses.len())[0];
         }
     }
 
@@ -300,6 +312,9 @@ impl FillClient {
         }
         if self.is_offline_play {
             request = request.header(OFFLINE_PLAY_HEADER, "true");
+        }
+        if let Some(channel) = self.channel {
+            request = request.header(CHANNEL_HEADER, channel.0);
         }
         let Self { connection, transport, .. } = self;
         let response = async {

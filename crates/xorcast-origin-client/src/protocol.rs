@@ -21,6 +21,8 @@ pub const FILL_GRANT_HEADER: &str = "xorcast-fill-grant";
 pub const OFFLINE_PLAY_HEADER: &str = "xorcast-offline-play";
 /// Followed by a content ID. The response is the signed manifest in CBOR.
 pub const MANIFESTS_PATH: &str = "/v1/manifests";
+/// Carries the Wi-Fi channel of a phone that fills under a grant.
+pub const CHANNEL_HEADER: &str = "xorcast-channel";
 
 /// Limit on the clips of one fill request.
 pub const MAX_FILL_PARTS: usize = 16;

@@ -6,8 +6,8 @@ use rustc_hash::FxHashMap;
 use xorcast_coding::VerifyingKey;
 use xorcast_proto::timing::{OVERDUE_DELAY, OVERDUE_MARGIN};
 use xorcast_proto::{
-    FetchAuthorization, FetchId, FetchQuery, FetchRejection, FillGrant, GrantSerial, Hash, OriginRequest, PhoneId,
-    Priority, RequestSerial, Signed, Timestamp,
+    ChannelId, FetchAuthorization, FetchId, FetchQuery, FetchRejection, FillGrant, GrantSerial, Hash, OriginRequest,
+    PhoneId, Priority, RequestSerial, Signed, Timestamp, TransferReport,
 };
 
 /// A `Rescue` grant stays valid this long after its deadline.
@@ -98,7 +98,8 @@ pub struct VerifiedRequest {
 
 #[derive(Clone, Debug)]
 pub(crate) enum Action {
-    Fetch(AuthorizedFetch),
+    Fetch(AuthorizedFetch, Option<ChannelId>),
+    Report(TransferReport),
     Reject,
     Cancel,
 }
@@ -108,9 +109,15 @@ pub(crate) enum Action {
 pub struct VerifiedFill {
     pub(crate) permission: Permission,
     pub(crate) byte_limit: u64,
+    pub(crate) channel: Option<ChannelId>,
 }
 
 impl VerifiedFill {
+    /// Sets the Wi-Fi channel that the phone has stated.
+    pub fn with_channel(self, channel: Option<ChannelId>) -> Self {
+        Self { channel, ..self }
+    }
+
     /// Returns the terms of an editor's download of a whole clip. It has a fill's priority, and no limit on its amount.
     pub fn for_download(now: Timestamp) -> Self {
         let key = AllowanceKey { phone: EDITOR_PHONE_ID, id: AllowanceId::Download, is_for_hashes: false };
@@ -118,6 +125,7 @@ impl VerifiedFill {
         Self {
             permission: Permission { key, priority: Priority::Fill, deadline: now, expires_at, overdue_at: None },
             byte_limit: u64::MAX,
+            channel: None,
         }
     }
 }
@@ -127,10 +135,11 @@ impl VerifiedFill {
 pub fn verify_request(coordinator_key: &VerifyingKey, phone: PhoneId, request: OriginRequest) -> VerifiedRequest {
     match request {
         OriginRequest::Cancel { id } => VerifiedRequest { id, action: Action::Cancel },
-        OriginRequest::Fetch { id, authorization, query } => {
+        OriginRequest::ReportTransfer(report) => VerifiedRequest { id: 0, action: Action::Report(report) },
+        OriginRequest::Fetch { id, authorization, query, channel } => {
             let fetch = verify_authorization(coordinator_key, &authorization, query);
-            let action =
-                fetch.filter(|fetch| fetch.permission.key.phone == phone).map_or(Action::Reject, Action::Fetch);
+            let fetch = fetch.filter(|fetch| fetch.permission.key.phone == phone);
+            let action = fetch.map_or(Action::Reject, |fetch| Action::Fetch(fetch, channel));
             VerifiedRequest { id, action }
         }
     }
@@ -202,7 +211,7 @@ pub fn verify_fill(
     let &FillGrant { byte_count, expires_at, .. } = grant.ok_or(FetchRejection::Unauthorized)?;
     let key = AllowanceKey { phone, id: AllowanceId::Fill { expires_at }, is_for_hashes: false };
     let permission = Permission { key, priority: Priority::Fill, deadline: expires_at, expires_at, overdue_at: None };
-    Ok(VerifiedFill { permission, byte_limit: byte_count })
+    Ok(VerifiedFill { permission, byte_limit: byte_count, channel: None })
 }
 
 /// The used amount of each unexpired authorization: symbols for a fetch, bytes for a fill.

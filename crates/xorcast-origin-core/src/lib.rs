@@ -7,12 +7,14 @@
 //! that can get no share answers `Unavailable`, and the phone tries the next one.
 
 mod authorization;
+mod channel_meter;
 mod limiter;
 mod link;
 mod origin;
 mod queue;
 mod read_ahead;
 mod selection;
+mod sendable;
 mod shares;
 mod source;
 mod transfer;

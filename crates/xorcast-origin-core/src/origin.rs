@@ -1,16 +1,18 @@
 //! The origin's scheduler. It serves priorities strictly in order, and each priority in deadline order.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
 use xorcast_proto::timing::{ORIGIN_KEEPALIVE_INTERVAL, ORIGIN_TIMEOUT};
 use xorcast_proto::{
-    FetchRejection, Geometry, OriginResponse, Priority, Timestamp, VenueParameters, to_bytes_per_second,
+    ChannelId, FetchRejection, Geometry, OriginResponse, Priority, Timestamp, TransferReport, VenueParameters,
+    to_bytes_per_second,
 };
 
 use crate::authorization::{Action, Allowances, AuthorizedFetch};
+use crate::channel_meter::ChannelMeter;
 use crate::limiter::RateLimiter;
 use crate::link::LinkQueue;
 use crate::queue::{Entry, FetchKey, TransferQueue};
@@ -27,6 +29,10 @@ const CHUNK_BYTES_PER_HANDSHAKE_BYTE: u64 = 4;
 const BASE_BURST_S: f64 = 0.1;
 /// Keepalives take at most this share of the cap, so that a long queue on a small cap still drains.
 const MAX_KEEPALIVE_CAP_SHARE: f64 = 0.5;
+/// A channel is paced at this share of its rate, so that a queue in its access point drains.
+const CHANNEL_PACE_SHARE: f64 = 0.985;
+/// A chunk takes at most this much of a channel's airtime, unless one piece is larger.
+const CHANNEL_CHUNK_S: f64 = 0.02;
 const KEEPALIVE_SCAN_INTERVAL: Duration = Duration::from_millis(20);
 const SOURCE_POLL_INTERVAL: Duration = Duration::from_millis(4);
 /// Limit on unsent rejections. Further ones are dropped, and their phones time out.
@@ -45,6 +51,8 @@ pub struct OriginConfig {
     pub replica_count: u8,
     /// What this origin's link carries. `None` stands for no limit.
     pub link_bytes_per_second: Option<f64>,
+    /// The configured goodput of each Wi-Fi channel. `None` ignores channels.
+    pub channel_bytes_per_second: Option<f64>,
     /// A connection gets no chunks while it has this many charged bytes that the driver has not reported to
     /// [`Origin::handle_flush`]. `None` disables flow control.
     pub connection_window_bytes: Option<u64>,
@@ -61,6 +69,7 @@ impl OriginConfig {
             origin_count,
             replica_count,
             link_bytes_per_second: None,
+            channel_bytes_per_second: Some(to_bytes_per_second(parameters.channel_mbit_s)).filter(|&rate| rate > 0.0),
             connection_window_bytes: None,
         }
     }
@@ -101,6 +110,7 @@ pub struct Origin<S: PieceSource> {
     config: OriginConfig,
     source: S,
     queue: TransferQueue<S::Clip>,
+    channel_meter: ChannelMeter,
     read_ahead: ReadAhead,
     is_placement: bool,
     /// Empty unless `is_placement`.
@@ -124,6 +134,7 @@ impl<S: PieceSource> Origin<S> {
         let mut origin = Self {
             source,
             queue: TransferQueue::new(config.connection_window_bytes),
+            channel_meter: ChannelMeter::new(config.channel_bytes_per_second.unwrap_or_default()),
             read_ahead: ReadAhead::default(),
             is_placement: false,
             link: LinkQueue::default(),
@@ -185,6 +196,11 @@ impl<S: PieceSource> Origin<S> {
         self.queue.get_highest_priority(connection)
     }
 
+    /// Returns the goodput in bytes per second of each channel that delivers less than its configured rate.
+    pub fn list_channel_rates(&mut self, now: Timestamp) -> BTreeMap<ChannelId, u64> {
+        self.channel_meter.list_estimates(now)
+    }
+
     /// Adds the bytes of a connection's handshake to the charge of the next chunks.
     pub fn handle_handshake(&mut self, now: Timestamp, byte_count: u64) {
         if self.is_serving(now) {
@@ -200,16 +216,24 @@ impl<S: PieceSource> Origin<S> {
         request: VerifiedRequest,
         outputs: &mut Vec<OriginOutput>,
     ) {
-        self.shares.schedule_review(now);
         let key = (connection, request.id);
-        self.remove_transfer(key);
+        if let Action::Fetch(_, channel) | Action::Report(TransferReport { channel, .. }) = request.action {
+            self.set_channel(connection, channel);
+        }
+        if !matches!(request.action, Action::Report(_)) {
+            self.shares.schedule_review(now);
+            self.remove_transfer(key);
+        }
         match request.action {
-            Action::Cancel => {}
+            Action::Report(report) if self.config.channel_bytes_per_second.is_some() => {
+                self.channel_meter.record_report(now, connection, report);
+            }
+            Action::Cancel | Action::Report(_) => {}
             Action::Reject => self.reject_fetch(key, FetchRejection::Unauthorized),
-            Action::Fetch(fetch) if !self.queue.has_capacity(connection, fetch.permission.priority) => {
+            Action::Fetch(fetch, _) if !self.queue.has_capacity(connection, fetch.permission.priority) => {
                 self.reject_fetch(key, FetchRejection::Unavailable);
             }
-            Action::Fetch(fetch) => match self.source.poll_clip(&fetch.encoding_hash, fetch.query.pieces()) {
+            Action::Fetch(fetch, _) => match self.source.poll_clip(&fetch.encoding_hash, fetch.query.pieces()) {
                 Poll::Ready(clip) => self.start_fetch(now, key, fetch, clip),
                 Poll::Pending => self.queue.insert(now, key, Entry::Loading(fetch)),
             },
@@ -261,12 +285,13 @@ impl<S: PieceSource> Origin<S> {
             permission.deadline = now;
         }
         self.remove_transfer(key);
+        self.set_channel(connection, fill.channel);
         if !self.queue.has_capacity(connection, permission.priority) {
             self.reject_fetch(key, FetchRejection::Unavailable);
         } else if let Err(reason) = self.allowances.charge_amount(now, &mut permission, byte_count, fill.byte_limit) {
             self.reject_fetch(key, reason);
         } else {
-            self.queue.insert(now, key, Entry::Ready(Transfer::for_fill(permission, byte_count, header_bytes)));
+            self.insert_transfer(now, key, Transfer::for_fill(permission, byte_count, header_bytes));
         }
     }
 
@@ -286,6 +311,7 @@ impl<S: PieceSource> Origin<S> {
     pub fn handle_disconnect(&mut self, connection: ConnectionId) {
         self.queue.list_keys(connection).into_iter().for_each(|key| self.remove_transfer(key));
         self.queue.record_flushed(connection, u64::MAX);
+        self.queue.set_channel(connection, None);
         self.link.remove(connection);
     }
 
@@ -311,14 +337,22 @@ impl<S: PieceSource> Origin<S> {
     pub fn next_timeout(&self) -> Option<Timestamp> {
         let keepalive_scan = (self.queue.entry_count() > 0).then_some(self.next_keepalive_scan);
         let source_poll = (!self.queue.loading_keys().is_empty()).then_some(self.next_source_poll);
-        [self.next_send, keepalive_scan, source_poll, self.shares.next_timeout(), self.link.next_timeout()]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            self.next_send,
+            keepalive_scan,
+            source_poll,
+            self.queue.sendable.next_timeout(),
+            self.shares.next_timeout(),
+            self.link.next_timeout(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     pub fn handle_timeout(&mut self, now: Timestamp, outputs: &mut Vec<OriginOutput>) {
         self.update_limiters(now);
+        self.queue.sendable.resume_channels(now);
         if self.shares.next_timeout().is_some_and(|time| now >= time) {
             self.shares.review_claim(now, self.measure_demand(now), outputs);
             self.update_limiters(now);
@@ -409,6 +443,8 @@ impl<S: PieceSource> Origin<S> {
 
     fn measure_demand(&self, now: Timestamp) -> Demand {
         let mut demand = Demand::measure(now, self.queue.list_sendable_bytes());
+        let channel_rates = self.queue.sendable.list_backlogged_channels().map(|id| self.channel_meter.get_rate(id));
+        demand.add_urgent_rate(channel_rates.sum::<f64>() as u64);
         let budget = &self.shares.budget;
         if !budget.is_exclusive {
             let keepalive_interval = ORIGIN_KEEPALIVE_INTERVAL - KEEPALIVE_SCAN_INTERVAL;
@@ -456,9 +492,20 @@ impl<S: PieceSource> Origin<S> {
             Ok(transfer)
         });
         match transfer {
-            Ok(transfer) => self.queue.insert(now, key, Entry::Ready(transfer)),
+            Ok(transfer) => self.insert_transfer(now, key, transfer),
             Err(reason) => self.reject_fetch(key, reason),
         }
+    }
+
+    fn set_channel(&mut self, connection: ConnectionId, channel: Option<ChannelId>) {
+        self.queue.set_channel(connection, channel.filter(|_| self.config.channel_bytes_per_second.is_some()));
+    }
+
+    fn insert_transfer(&mut self, now: Timestamp, key: FetchKey, mut transfer: Transfer<S::Clip>) {
+        if let Some(channel) = self.queue.sendable.get_channel(key.0) {
+            transfer.max_chunk_bytes = (self.channel_meter.get_rate(channel) * CHANNEL_CHUNK_S) as u64;
+        }
+        self.queue.insert(now, key, Entry::Ready(transfer));
     }
 
     fn remove_transfer(&mut self, key: FetchKey) {
@@ -523,6 +570,10 @@ impl<S: PieceSource> Origin<S> {
             self.uncharged_handshake_bytes -= handshake_bytes;
             outputs.push(chunk);
             let is_finished = transfer.is_finished();
+            if let Some(channel) = self.queue.sendable.get_channel(key.0) {
+                let airtime_s = chunk_bytes as f64 / (CHANNEL_PACE_SHARE * self.channel_meter.get_rate(channel));
+                self.queue.sendable.charge_airtime(now, channel, Duration::from_secs_f64(airtime_s.min(60.0)));
+            }
             self.queue.record_sent(now, key.0, charged_bytes);
             self.is_rejection_next = true;
             if is_finished {

@@ -1,12 +1,13 @@
 //! Open transfers in service order, with each connection's flow control and keepalive time.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use rustc_hash::FxHashMap;
-use xorcast_proto::{FetchId, Priority, Timestamp};
+use xorcast_proto::{ChannelId, FetchId, Priority, Timestamp};
 
 use crate::ClipPieces;
 use crate::authorization::AuthorizedFetch;
+use crate::sendable::SendableTransfers;
 use crate::transfer::{Transfer, count_wire_bytes};
 
 /// Further fetches of the connection are `Unavailable`.
@@ -21,7 +22,7 @@ pub struct ConnectionId(pub u64);
 pub(crate) type FetchKey = (ConnectionId, FetchId);
 
 /// Priority, [`Transfer::get_deadline`], [`Transfer::get_tiebreaker`], then arrival sequence.
-type Rank = (Priority, Timestamp, u64, u64);
+pub(crate) type Rank = (Priority, Timestamp, u64, u64);
 
 pub(crate) enum Entry<C> {
     /// The source has not returned the clip yet.
@@ -49,7 +50,7 @@ pub(crate) struct TransferQueue<C> {
     /// Only connections with an entry or unflushed bytes.
     connections: FxHashMap<ConnectionId, Connection<C>>,
     /// Ready transfers of connections that have room in their window.
-    sendable: BTreeMap<Rank, FetchKey>,
+    pub sendable: SendableTransfers,
     loading: BTreeSet<FetchKey>,
     window_bytes: Option<u64>,
     entry_count: usize,
@@ -98,7 +99,7 @@ impl<C: ClipPieces> TransferQueue<C> {
         match rank {
             None => _ = self.loading.insert(key),
             Some(_) if self.window_bytes.is_some_and(|window_bytes| state.unflushed_bytes >= window_bytes) => {}
-            Some(rank) => _ = self.sendable.insert(rank, key),
+            Some(rank) => self.sendable.insert(rank, key),
         }
         state.entries.insert(key.1, (rank, entry));
     }
@@ -110,11 +111,17 @@ impl<C: ClipPieces> TransferQueue<C> {
             self.connections.remove(&key.0);
         }
         match rank {
-            Some(rank) => _ = self.sendable.remove(&rank),
+            Some(rank) => _ = self.sendable.remove(rank, key.0),
             None => _ = self.loading.remove(&key),
         }
         self.entry_count -= 1;
         Some(entry)
+    }
+
+    /// Moves the connection's current and future transfers to `channel`.
+    pub fn set_channel(&mut self, connection: ConnectionId, channel: Option<ChannelId>) {
+        let entries = self.connections.get(&connection).into_iter().flat_map(|state| &state.entries);
+        self.sendable.set_channel(connection, channel, entries.filter_map(|(&id, (rank, _))| Some(((*rank)?, id))));
     }
 
     pub fn get_entry(&mut self, key: FetchKey) -> Option<&mut Entry<C>> {
@@ -122,16 +129,16 @@ impl<C: ClipPieces> TransferQueue<C> {
     }
 
     pub fn has_sendable_fetch(&self) -> bool {
-        self.sendable.first_key_value().is_some_and(|(&(priority, ..), _)| priority < Priority::Fill)
+        self.sendable.get_ready().first_key_value().is_some_and(|(&(priority, ..), _)| priority < Priority::Fill)
     }
 
     pub fn get_first_key(&self) -> Option<FetchKey> {
-        self.sendable.first_key_value().map(|(_, &key)| key)
+        self.sendable.get_ready().first_key_value().map(|(_, &key)| key)
     }
 
     pub fn get_sendable_transfer(&self, key: FetchKey) -> Option<&Transfer<C>> {
         match self.connections.get(&key.0)?.entries.get(&key.1)? {
-            (Some(rank), Entry::Ready(transfer)) if self.sendable.contains_key(rank) => Some(transfer),
+            (Some(rank), Entry::Ready(transfer)) if self.sendable.get_ready().contains_key(rank) => Some(transfer),
             _ => None,
         }
     }
@@ -139,7 +146,7 @@ impl<C: ClipPieces> TransferQueue<C> {
     /// Returns each transfer in service order, with the bytes that fit its connection's window.
     pub fn list_sendable_transfers(&self) -> impl Iterator<Item = (FetchKey, &Transfer<C>, u64)> {
         let mut free_bytes_by_connection = FxHashMap::default();
-        self.sendable.values().map(move |&(connection, id)| {
+        self.sendable.get_ready().values().map(move |&(connection, id)| {
             let state = &self.connections[&connection];
             let Entry::Ready(transfer) = &state.entries[&id].1 else { unreachable!("fetch {id} is sendable") };
             let get_free_bytes = || self.window_bytes.map_or(u64::MAX, |bytes| bytes - state.unflushed_bytes);
@@ -202,7 +209,11 @@ impl<C: ClipPieces> TransferQueue<C> {
         let Some(window_bytes) = self.window_bytes else { return };
         state.unflushed_bytes += byte_count;
         if state.unflushed_bytes >= window_bytes {
-            state.entries.values().filter_map(|(rank, _)| *rank).for_each(|rank| _ = self.sendable.remove(&rank));
+            state
+                .entries
+                .values()
+                .filter_map(|(rank, _)| *rank)
+                .for_each(|rank| _ = self.sendable.remove(rank, connection));
         }
     }
 
@@ -214,7 +225,7 @@ impl<C: ClipPieces> TransferQueue<C> {
         state.unflushed_bytes = state.unflushed_bytes.saturating_sub(byte_count);
         if was_blocked && state.unflushed_bytes < window_bytes {
             let ranked_keys = state.entries.iter().filter_map(|(&id, (rank, _))| Some(((*rank)?, (connection, id))));
-            self.sendable.extend(ranked_keys);
+            ranked_keys.for_each(|(rank, key)| self.sendable.insert(rank, key));
         }
         if state.entries.is_empty() && state.unflushed_bytes == 0 {
             self.connections.remove(&connection);

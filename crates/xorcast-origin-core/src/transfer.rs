@@ -33,6 +33,8 @@ pub(crate) fn count_wire_bytes(payload_bytes: u64) -> u64 {
 pub(crate) struct Transfer<C> {
     pub permission: Permission,
     pub pending_chunks: PendingChunks,
+    /// A further limit on its chunks, for a phone on a channel.
+    pub max_chunk_bytes: u64,
     selection: Option<Arc<Selection<C>>>,
     /// Charged size of one unit.
     unit_bytes: u64,
@@ -46,6 +48,7 @@ impl<C: ClipPieces> Transfer<C> {
         Self {
             permission,
             pending_chunks: PendingChunks::default(),
+            max_chunk_bytes: u64::MAX,
             selection: None,
             unit_bytes: 1,
             unsent_units: 0..header_bytes + byte_count,
@@ -66,6 +69,7 @@ impl<C: ClipPieces> Transfer<C> {
             unsent_units: 0..selection.query.pieces().len() as u64,
             header_units: 0,
             pending_chunks: PendingChunks::default(),
+            max_chunk_bytes: u64::MAX,
             selection: Some(selection.into()),
         })
     }
@@ -108,7 +112,9 @@ impl<C: ClipPieces> Transfer<C> {
     }
 
     fn count_max_units(&self, max_chunk_bytes: u64, max_read_bytes: u64) -> u64 {
-        (max_chunk_bytes / self.unit_bytes).min(max_read_bytes / self.get_unit_read_bytes()).max(1)
+        (max_chunk_bytes.min(self.max_chunk_bytes) / self.unit_bytes)
+            .min(max_read_bytes / self.get_unit_read_bytes())
+            .max(1)
     }
 
     fn count_chunk_units(&self, max_chunk_bytes: u64) -> u64 {

@@ -49,10 +49,13 @@ async fn serve_connection(context: &Context, acceptor: &Acceptor, stream: Accept
     let connection_id = connection.id;
     context.pacer.send_command(Command::Classify(connection_id, handle)).await;
     context.pacer.send_command(Command::Handshake { byte_count: context.handshake_bytes }).await;
-    context.phone_contact.record_connection(phone);
     let read_requests = async {
+        let mut is_first = true;
         loop {
-            let request = reader.receive().await?;
+            let request: xorcast_proto::OriginRequest = reader.receive().await?;
+            if std::mem::take(&mut is_first) {
+                context.phone_contact.record_connection(phone, request.get_channel());
+            }
             context.access.check_claims(claims).map_err(|error| ConnectError::Rejected(error.into()))?;
             context.phone_contact.record_request();
             let request = verify_request(&context.config.trust.coordinator_key, phone, request);

@@ -15,11 +15,11 @@ use futures_util::stream::{self, Stream, StreamExt};
 use xorcast_api::Phase;
 use xorcast_coding::digest_piece_list;
 use xorcast_origin_client::protocol::{
-    FILL_GRANT_HEADER, FILL_PART_SEPARATOR, FILL_SIGNATURE_BYTES, FillResource, MAX_FILL_PARTS, get_max_fill_pieces,
-    parse_fill_grant, parse_piece_list,
+    CHANNEL_HEADER, FILL_GRANT_HEADER, FILL_PART_SEPARATOR, FILL_SIGNATURE_BYTES, FillResource, MAX_FILL_PARTS,
+    get_max_fill_pieces, parse_fill_grant, parse_piece_list,
 };
 use xorcast_origin_core::{ClipPieces, VerifiedFill, verify_fill};
-use xorcast_proto::{FetchRejection, Hash, PieceIndex};
+use xorcast_proto::{ChannelId, FetchRejection, Hash, PieceIndex};
 
 use crate::clip::StoredClip;
 use crate::codeword::Purpose;
@@ -137,13 +137,20 @@ fn authorize_fill(context: &Context, headers: &HeaderMap) -> Result<Option<Verif
         _ if is_offline_play(headers) => require_no_match(context).map(|()| None),
         (_, Some(value)) => {
             let grant = parse_fill_grant(value.as_bytes()).ok_or(FetchRejection::Unauthorized)?;
-            Ok(Some(verify_fill(&context.config.trust.coordinator_key, phone, &grant)?))
+            let fill = verify_fill(&context.config.trust.coordinator_key, phone, &grant)?;
+            Ok(Some(fill.with_channel(headers.get(CHANNEL_HEADER).map(parse_channel).transpose()?)))
         }
         (Some(_), None) => {
             Err(HttpError::new(StatusCode::FORBIDDEN, "a fill needs a grant outside the placement phase"))
         }
         (None, None) => Err(HttpError::for_unknown_phase()),
     }
+}
+
+fn parse_channel(value: &HeaderValue) -> Result<ChannelId, HttpError> {
+    let channel = value.to_str().ok().and_then(|text| text.parse().ok()).map(ChannelId);
+    let message = || format!("the header {CHANNEL_HEADER} is {value:?}; expected an unsigned 64-bit integer");
+    channel.ok_or_else(|| HttpError::new(StatusCode::BAD_REQUEST, message()))
 }
 
 /// Waits for the first chunk, so that a rejection becomes a status code.

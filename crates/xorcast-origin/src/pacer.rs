@@ -1,5 +1,6 @@
 //! The task that drives the state machine, and the tasks that carry its share requests.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -14,7 +15,7 @@ use xorcast_origin_core::{
     CONNECTION_WINDOW_BYTES, ConnectionId, MIN_SHARE_REQUEST_INTERVAL, Origin, OriginConfig, OriginOutput,
     ShareRequest, ShareVote, VOTE_DURATION, VerifiedFill, VerifiedRequest, Voter,
 };
-use xorcast_proto::{FetchRejection, OriginResponse, Priority, Timestamp};
+use xorcast_proto::{ChannelId, FetchRejection, OriginResponse, Priority, Timestamp};
 
 use crate::access::AccessControl;
 use crate::egress_log::EgressLog;
@@ -55,6 +56,7 @@ pub enum Command {
     },
     ShareRequest(ShareRequest, oneshot::Sender<Option<ShareVote>>),
     ShareVote((Voter, ShareRequest), ShareVote),
+    ListChannelRates(oneshot::Sender<BTreeMap<ChannelId, u64>>),
     RaiseCap {
         bytes_per_second: f64,
         config_revision: u64,
@@ -88,6 +90,13 @@ impl PacerHandle {
     pub async fn send_command(&self, command: Command) {
         // The pacer ends only at shutdown, which also closes every connection's outputs.
         let _ = self.commands.send(command).await;
+    }
+
+    /// See [`Origin::list_channel_rates`].
+    pub async fn list_channel_rates(&self) -> BTreeMap<ChannelId, u64> {
+        let (reply, rates) = oneshot::channel();
+        self.send_command(Command::ListChannelRates(reply)).await;
+        rates.await.unwrap_or_default()
     }
 
     /// Sends the newest share request to `voter`, without waiting for the previous answer.
@@ -244,6 +253,7 @@ impl Pacer {
             }
             Command::ShareRequest(request, reply) => _ = reply.send(self.origin.handle_share_request(now, request)),
             Command::ShareVote(request, vote) => self.origin.handle_share_vote(now, request, vote, outputs),
+            Command::ListChannelRates(reply) => _ = reply.send(self.origin.list_channel_rates(now)),
             Command::SetVoter(voter, requests) => _ = self.voters.insert(voter, requests),
             Command::RaiseCap { bytes_per_second, config_revision } => {
                 self.origin.raise_cap(now, bytes_per_second, config_revision);

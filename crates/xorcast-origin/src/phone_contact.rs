@@ -4,7 +4,7 @@ use std::sync::Mutex;
 
 use xorcast_net::{NodeReport, get_timestamp};
 use xorcast_proto::timing::ORIGIN_TIMEOUT;
-use xorcast_proto::{PhoneId, Timestamp, list_origins};
+use xorcast_proto::{ChannelId, PhoneId, Timestamp, list_origins};
 
 use crate::lock_mutex;
 
@@ -24,9 +24,9 @@ impl PhoneContact {
     }
 
     /// A phone connects to another origin than its first only after that has failed it.
-    pub fn record_connection(&self, phone: PhoneId) {
+    pub fn record_connection(&self, phone: PhoneId, channel: Option<ChannelId>) {
         let mut times = lock_mutex(&self.times);
-        let first_origin = list_origins(phone, times.len())[0];
+        let first_origin = list_origins(phone, channel, times.len())[0];
         times[first_origin] = Some(get_timestamp() - 2 * ORIGIN_TIMEOUT);
         times[self.origin_index] = Some(get_timestamp());
     }

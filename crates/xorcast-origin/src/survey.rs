@@ -112,7 +112,12 @@ pub async fn report_to_replica(context: Arc<Context>, origin_index: u8, api: Api
         let Some(survey) = surveyor.get_survey().filter(|_| can_serve) else { continue };
         let missing_contents =
             survey.missing.iter().map(|clip| clip.content).chain(survey.suspect_contents.iter().copied()).collect();
-        match api.send_origin_report(&OriginReport { origin_index, missing_contents }).await {
+        // The report shows that the origin is alive, so a venue without channels does not wait for a busy pacer.
+        let channel_rates = match context.config.venue.channel_mbit_s > 0.0 {
+            true => context.pacer.list_channel_rates().await,
+            false => Default::default(),
+        };
+        match api.send_origin_report(&OriginReport { origin_index, missing_contents, channel_rates }).await {
             Ok(answer) if next_content.replace(answer) != Some(answer) => surveyor.publication_signal.notify_one(),
             Ok(_) => {}
             Err(error) => tracing::debug!(%error, "cannot report to a replica"),

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use xorcast_proto::timing::{HANDSHAKE_ROUND_TRIPS, ORIGIN_IDLE_TIMEOUT, ORIGIN_KEEPALIVE_INTERVAL, ORIGIN_TIMEOUT};
 use xorcast_proto::{
-    ContentId, FetchAuthorization, FetchId, FetchQuery, Grant, OriginRequest, OriginResponse, PhoneId, PieceIndex,
-    ReplicaIndex, Timestamp, list_origins,
+    ChannelId, ContentId, FetchAuthorization, FetchId, FetchQuery, Grant, OriginRequest, OriginResponse, PhoneId,
+    PieceIndex, ReplicaIndex, Timestamp, TransferReport, list_origins,
 };
 
 use crate::{OriginIndex, Output};
@@ -22,6 +22,8 @@ const FAILOVER_TIMEOUT: Duration = Duration::from_millis(1500);
 const MAX_FAILOVER_TIMEOUT: Duration = Duration::from_secs(24);
 /// A doubled [`FAILOVER_TIMEOUT`] applies for this long.
 const BACKOFF_LIFETIME: Duration = Duration::from_secs(120);
+/// A phone on a channel reports what it has received at this interval.
+const TRANSFER_REPORT_INTERVAL: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Purpose {
@@ -130,6 +132,9 @@ impl Fetch {
 /// Each method that ends fetches returns them.
 pub(crate) struct Fetcher {
     phone: PhoneId,
+    channel: Option<ChannelId>,
+    /// The next report, and the time of its first bytes.
+    open_report: Option<(Timestamp, TransferReport)>,
     pub origin_count: usize,
     pub round_trip: Duration,
     pub measured_round_trip: Option<Duration>,
@@ -148,16 +153,56 @@ impl Fetcher {
     pub fn new(phone: PhoneId, origin_count: usize, round_trip: Duration) -> Self {
         Self {
             phone,
+            channel: None,
+            open_report: None,
             origin_count: origin_count.max(1),
             round_trip,
             measured_round_trip: None,
             last_response: None,
             fetches: Vec::new(),
-            preferred_origin: list_origins(phone, origin_count)[0],
+            preferred_origin: list_origins(phone, None, origin_count)[0],
             last_id: 0,
             abandoned_id: None,
             backoff: Default::default(),
         }
+    }
+
+    pub fn get_channel(&self) -> Option<ChannelId> {
+        self.channel
+    }
+
+    /// New fetches go to the origin of `channel`. The open ones stay, and their origins learn of it.
+    pub fn set_channel(&mut self, channel: Option<ChannelId>, outputs: &mut Vec<Output>) {
+        let first_origin = self.list_origins()[0];
+        (self.channel, self.open_report) = (channel, None);
+        // A phone that has failed over stays away from the origin that has failed it.
+        if self.preferred_origin == first_origin {
+            self.preferred_origin = self.list_origins()[0];
+        }
+        let origins = self.fetches.iter().flat_map(|fetch| &fetch.attempts).map(|attempt| attempt.origin);
+        for origin in std::collections::BTreeSet::from_iter(origins) {
+            let request = OriginRequest::ReportTransfer(TransferReport { channel, ..TransferReport::default() });
+            outputs.push(Output::SendToOrigin { origin, request });
+        }
+    }
+
+    /// Tells the origin what the channel delivers. See [`crate::Phone::record_transfer`].
+    pub fn record_transfer(&mut self, now: Timestamp, byte_count: u64, duration: Duration, outputs: &mut Vec<Output>) {
+        let (Some(_), Some((origin, responded_at))) = (self.channel, self.last_response) else { return };
+        self.open_report.take_if(|_| now - responded_at > TRANSFER_REPORT_INTERVAL);
+        let (started_at, report) = self
+            .open_report
+            .get_or_insert((now, TransferReport { channel: self.channel, ..TransferReport::default() }));
+        report.byte_count += byte_count;
+        report.duration += duration;
+        if now - *started_at >= TRANSFER_REPORT_INTERVAL {
+            outputs.push(Output::SendToOrigin { origin, request: OriginRequest::ReportTransfer(*report) });
+            self.open_report = None;
+        }
+    }
+
+    fn list_origins(&self) -> Vec<OriginIndex> {
+        list_origins(self.phone, self.channel, self.origin_count)
     }
 
     pub fn get_timeout(&self) -> Option<Timestamp> {
@@ -179,7 +224,7 @@ impl Fetcher {
     pub fn start_fetch(&mut self, now: Timestamp, fetch: Fetch, outputs: &mut Vec<Output>) {
         // Once its connection has been closed as idle, the phone returns to its first origin, which can have restarted.
         if self.fetches.is_empty() && self.last_response.is_some_and(|(_, time)| now - time >= ORIGIN_IDLE_TIMEOUT) {
-            (self.preferred_origin, self.last_response) = (list_origins(self.phone, self.origin_count)[0], None);
+            (self.preferred_origin, self.last_response) = (self.list_origins()[0], None);
         }
         self.fetches.push(fetch);
         self.send_fetch(now, self.fetches.len() - 1, outputs);
@@ -219,7 +264,8 @@ impl Fetcher {
         if let FetchQuery::Symbols { pieces, .. } | FetchQuery::SymbolHashes { pieces, .. } = &mut query {
             pieces.drain(..fetch.received_count);
         }
-        let request = OriginRequest::Fetch { id, authorization: fetch.authorization.clone(), query };
+        let request =
+            OriginRequest::Fetch { id, authorization: fetch.authorization.clone(), query, channel: self.channel };
         outputs.push(Output::SendToOrigin { origin, request });
     }
 
@@ -287,8 +333,8 @@ impl Fetcher {
 
     fn switch_origin(&mut self, now: Timestamp, index: usize, outputs: &mut Vec<Output>) -> Option<Fetch> {
         let failover_timeout = self.get_failover_timeout(now);
+        let origins = self.list_origins();
         let fetch = &mut self.fetches[index];
-        let origins = list_origins(self.phone, self.origin_count);
         let position = origins.iter().position(|&origin| origin == fetch.origin).unwrap_or_default();
         self.preferred_origin = origins[(position + 1) % origins.len()];
         let (first_failure_at, failure_count) = fetch.failures.get_or_insert((now, 0));

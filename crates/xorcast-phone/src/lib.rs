@@ -53,4 +53,4 @@ pub use wipe::wipe_data;
 pub use xorcast_net::{ClusterConfig, ConnectionFault, InvalidProxy, Rejection, Token};
 pub use xorcast_phone_core::placement::FillProgress;
 pub use xorcast_phone_core::{Battery, ClipVersion, DownloadError};
-pub use xorcast_proto::{CellId, MediaType, RefusalReason, Rendition, SourceBytes};
+pub use xorcast_proto::{CellId, ChannelId, MediaType, RefusalReason, Rendition, SourceBytes};

@@ -55,6 +55,8 @@ pub enum Command {
     SetConsent { is_sharing: bool },
     /// See [`crate::Phone::set_suspended`].
     SetSuspended { is_suspended: bool },
+    /// See [`crate::Phone::set_channel`].
+    SetChannel { channel: Option<xorcast_proto::ChannelId> },
     /// Allows or forbids storing pieces, and changes `--fill-fraction`. It lasts until the phone restarts.
     SetFill { is_allowed: bool, fill_fraction: f64 },
     /// Fault injection: the phone transmits wrong payloads until it restarts. Requires `--enable-fault-injection`.

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use xorcast_net::{ClusterConfig, Token};
-use xorcast_proto::{CellId, Holding, Role};
+use xorcast_proto::{CellId, ChannelId, Holding, Role};
 
 /// The default of [`PhoneOptions::min_free_bytes`] in pieces: the buffers of one typical request.
 const DEFAULT_MIN_FREE_PIECES: u64 = 3 * xorcast_proto::TYPICAL_SOURCE_PIECES;
@@ -18,6 +18,8 @@ pub struct PhoneOptions {
     /// Holds the cache, the consent and the clips being played. One phone can use it at a time.
     pub data_directory: PathBuf,
     pub ticket_cell: CellId,
+    /// The Wi-Fi channel of the ticketed seat. It applies until the first [`crate::Phone::set_channel`].
+    pub ticket_channel: Option<ChannelId>,
     /// Limit on everything stored except requested clips and the catalog's listing. Posters take precedence.
     pub quota_bytes: u64,
     /// Replaces `quota_bytes` with the `typical_quota_bytes` of the latest configuration, until the app sets a quota.
@@ -49,6 +51,7 @@ impl PhoneOptions {
             token,
             data_directory,
             ticket_cell,
+            ticket_channel: None,
             quota_bytes,
             follows_typical_quota: false,
             fill_origin: None,

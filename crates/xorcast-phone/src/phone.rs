@@ -29,8 +29,14 @@ impl Phone {
     /// The phone connects and enrols in the background, so this succeeds offline too. It does not fill before
     /// [`Self::set_fill_allowed`], and a new phone does not share before [`Self::set_consent`].
     pub async fn start(options: PhoneOptions) -> Result<Self, StartError> {
-        let mut tasks = JoinSet::new();
-        Ok(Self { driver: Driver::start(options, &mut tasks).await?, tasks })
+        let (mut tasks, ticket_channel) = (JoinSet::new(), options.ticket_channel);
+        let has_channels = options.cluster.venue.channel_mbit_s > 0.0;
+        let driver = Driver::start(options, &mut tasks).await?;
+        driver.update_delivery(|delivery, _, outputs| {
+            delivery.enable_channels(has_channels, outputs);
+            delivery.set_channel(ticket_channel, outputs);
+        });
+        Ok(Self { driver, tasks })
     }
 
     /// Cancels the open requests, saves the upload count, and waits until the data directory is released.
@@ -159,6 +165,12 @@ impl Phone {
     /// no link.
     pub fn set_cell(&self, cell: Option<CellId>) {
         self.driver.access_point_cell.send_if_modified(|current| std::mem::replace(current, cell) != cell);
+    }
+
+    /// Tells the venue the Wi-Fi channel of the phone's access point, so that its requests get their share of it.
+    /// Pass `None` on another network. A phone with `None` is served like any other, at the rate that it measures.
+    pub fn set_channel(&self, channel: Option<xorcast_proto::ChannelId>) {
+        self.driver.update_delivery(|delivery, _, outputs| delivery.set_channel(channel, outputs));
     }
 
     /// Requests the current version of a clip in its original rendition.

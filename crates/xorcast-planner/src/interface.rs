@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use xorcast_admission::{ArrivalHistory, OriginLedger, Scenario};
+use xorcast_admission::{ArrivalHistory, ChannelBooking, OriginLedger, Scenario};
 use xorcast_proto::{
     ContentId, CoordinatorMessage, Grant, Hash, Layout, Manifest, PerSegment, PhoneId, PieceIndex, PieceSet, PlayTerms,
     RefusalReason, Rendition, RequestId, Role, Segment, Timestamp,
@@ -28,6 +28,11 @@ pub trait PlacementView {
     fn get_origin_ledger(&self) -> &OriginLedger;
 
     fn get_arrival_history(&self) -> &ArrivalHistory;
+
+    /// Returns whether the committed claims and the measured rate of its channel leave room for `request`.
+    fn fits_channel(&self, request: RequestId, booking: &ChannelBooking) -> bool {
+        xorcast_admission::ChannelLedger::default().fits_booking(request, booking, |_| None)
+    }
 
     /// Returns whether a running origin holds `content` intact.
     fn has_origin(&self, _content: ContentId) -> bool {

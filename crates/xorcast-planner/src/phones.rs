@@ -36,6 +36,7 @@ pub type PhoneSlot = usize;
 pub struct Phone {
     pub id: PhoneId,
     pub has_radio: bool,
+    pub channel: Option<xorcast_proto::ChannelId>,
     pub decode_mb_s: u32,
     pub downlink_bytes_per_second: Option<u64>,
     /// The reported one, or a shorter one of a later lease renewal. Zero if the phone has reported none.
@@ -166,6 +167,7 @@ impl PhoneTable {
         let phone = Phone {
             id,
             has_radio: status.has_radio,
+            channel: status.channel,
             decode_mb_s: status.decode_mb_s,
             downlink_bytes_per_second: status.downlink_bytes_per_second,
             round_trip: previous

@@ -594,6 +594,9 @@ pub struct PhoneStatus {
     /// The measured round trip to the replicas.
     #[n(6)]
     pub round_trip_ms: Option<u32>,
+    /// The Wi-Fi channel. `None` if the phone is on none, or cannot tell.
+    #[n(7)]
+    pub channel: Option<crate::ChannelId>,
 }
 
 /// A completed clip of which the phone can send every piece with an index below `piece_count`.

@@ -1,12 +1,13 @@
 //! Messages between a phone and an origin during delivery.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::{FetchAuthorization, Hash, PieceIndex, StripeIndex};
+use crate::{ChannelId, FetchAuthorization, Hash, PieceIndex, StripeIndex};
 
 /// Chosen by the phone; unique among its fetches.
 pub type FetchId = u64;
@@ -78,12 +79,39 @@ pub enum OriginRequest {
         authorization: Box<FetchAuthorization>,
         #[n(2)]
         query: FetchQuery,
+        /// The phone's Wi-Fi channel. It applies to all fetches of the connection.
+        #[n(3)]
+        channel: Option<ChannelId>,
     },
     #[n(1)]
     Cancel {
         #[n(0)]
         id: FetchId,
     },
+    /// Sent periodically while a phone on a channel receives pieces, and when it roams with open fetches.
+    #[n(2)]
+    ReportTransfer(#[n(0)] TransferReport),
+}
+
+impl OriginRequest {
+    pub fn get_channel(&self) -> Option<ChannelId> {
+        match *self {
+            Self::Fetch { channel, .. } | Self::ReportTransfer(TransferReport { channel, .. }) => channel,
+            Self::Cancel { .. } => None,
+        }
+    }
+}
+
+/// What has arrived on `channel` since the phone's previous report.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct TransferReport {
+    #[n(0)]
+    pub channel: Option<ChannelId>,
+    #[n(1)]
+    pub byte_count: u64,
+    /// The time during which a response was incomplete.
+    #[n(2)]
+    pub duration: Duration,
 }
 
 /// A fetch is answered in chunks, in the order of its `pieces`; it ends with the chunk that holds the last piece.

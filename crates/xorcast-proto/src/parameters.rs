@@ -127,7 +127,7 @@ pub struct VenueParameters {
     pub origin_mbit_s: f64,
     /// Goodput of each Wi-Fi channel, which all bytes from the origins to its phones share; 0 ignores channels.
     /// Origins never exceed it, and measure how much of it other traffic leaves.
-    #[serde(default, skip_serializing_if = "is_zero")]
+    #[serde(default)]
     pub channel_mbit_s: f64,
     pub control_rtt_ms: f64,
     /// Expected requests per phone in one burst.
@@ -149,10 +149,6 @@ pub struct VenueParameters {
 
 fn get_default_stall_s() -> f64 {
     1.5
-}
-
-fn is_zero(value: &f64) -> bool {
-    *value == 0.0
 }
 
 impl VenueParameters {

@@ -93,6 +93,7 @@ fn delivery_messages_match_their_vectors() {
     let status = PhoneStatus {
         downlink_bytes_per_second: None,
         round_trip_ms: None,
+        channel: None,
         cell: CELL,
         has_radio: true,
         is_sharing: false,
@@ -187,7 +188,7 @@ fn origin_messages_match_their_vectors() {
     })));
     let query = FetchQuery::Symbols { pieces: vec![1, 300], stripes: 0..50 };
     assert_encoding(
-        OriginRequest::Fetch { id: 7, authorization, query },
+        OriginRequest::Fetch { id: 7, authorization, query, channel: None },
         "8200 83 07 8200 81 83 5829 87 06 04 05 5820H 02 02 08 5820H 5820H 8200 82 820119012c 82001832",
     );
     assert_encoding(OriginRequest::Cancel { id: 7 }, "8201 81 07");

@@ -173,12 +173,12 @@ impl<'a> Origins<'a> {
         self.next_report_at = now + ORIGIN_REPORT_INTERVAL;
         let replicas = Vec::from_iter(statuses.iter().zip(0..).filter(|(status, _)| status.is_reachable()));
         let can_serve = |process: &Origin<_>| process.is_serving(now) || 2 * replicas.len() > statuses.len();
-        for (_, origin_index) in
-            self.processes.iter().zip(0..).filter(|(process, _)| process.as_ref().is_some_and(can_serve))
-        {
+        for (process, origin_index) in self.processes.iter_mut().zip(0..) {
+            let Some(process) = process.as_mut().filter(|process| can_serve(process)) else { continue };
+            let channel_rates = process.list_channel_rates(now);
+            let report = OriginReport { origin_index, missing_contents: Default::default(), channel_rates };
             for &(_, replica) in &replicas {
-                let input =
-                    ReplicaInput::OriginReport(OriginReport { origin_index, missing_contents: Default::default() });
+                let input = ReplicaInput::OriginReport(report.clone());
                 let message = Message::Replica(ReplicaIndex(replica), ReplicaMessage::Input(input));
                 self.outbox.push((now + self.context.network_delay, message));
             }

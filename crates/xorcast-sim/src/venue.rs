@@ -220,8 +220,10 @@ impl<'a> Venue<'a> {
                     let cells = cell.map_or(0..workload.scenario.cell_count, |cell| cell.0..cell.0 + 1);
                     cells.for_each(|cell| self.route_message(time, Message::Bus(CellId(cell), event.kind)));
                 }
-                (EventKind::Move { .. }, _) | (_, None) => self.deferred_events.push(event.kind),
-                (_, Some(phone)) => {
+                (EventKind::Move { channel: None, .. }, _) | (_, None) => self.deferred_events.push(event.kind),
+                (kind, Some(phone)) => {
+                    // The app learns of its new channel, and the network changes at the end of the window.
+                    self.deferred_events.extend(matches!(kind, EventKind::Move { .. }).then_some(kind));
                     self.route_message(
                         time,
                         Message::Phone(workload.phones[phone].id, PhoneInput::Event(self.next_event_index)),

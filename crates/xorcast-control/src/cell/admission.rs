@@ -151,13 +151,25 @@ impl OpenRequests {
         });
         let is_resumed = request.get_resumed_play().is_some();
         let play = spec.as_ref().and_then(|spec| Some(AdmittedPlay { terms: spec.play?, is_resumed }));
-        let booking = match spec.map_or(Ok(None), |spec| self.planner.admit_request(context.now, context.state, spec)) {
-            Ok(booking) => booking,
+        let book_request = |spec: RequestSpec| {
+            let low_piece_count = spec.low_piece_count;
+            let booking = self.planner.admit_request(context.now, context.state, spec)?;
+            Ok((booking, self.planner.book_channel(context.now, context.state, id, low_piece_count)?.map(Box::new)))
+        };
+        let (booking, channel_booking) = match spec.map_or(Ok((None, None)), book_request) {
+            Ok(bookings) => bookings,
             Err(refusal) => return self.downgrade_or_refuse(context, id, version, refusal),
         };
         let content = version.as_ref().map(|version| version.content);
-        let command =
-            Command::Admit { request: id, clip_id: request.clip_id.clone(), content, deadline, booking, play };
+        let command = Command::Admit {
+            request: id,
+            clip_id: request.clip_id.clone(),
+            content,
+            deadline,
+            booking,
+            play,
+            channel_booking,
+        };
         let serial = context.allocate_proposal_serial();
         context.propose_command(serial, command.clone());
         request.proposal = Some(Proposal { serial, command, retry_at: context.now + PROPOSAL_RETRY_INTERVAL, version });

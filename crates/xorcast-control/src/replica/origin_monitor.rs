@@ -4,11 +4,11 @@
 //! replica hears, so an origin that has lost only its link to the leader stays alive. Silence counts only while this
 //! replica runs and reaches a majority, because otherwise the fault can be its own.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use xorcast_api::{ORIGIN_REPORT_INTERVAL, OriginReport};
-use xorcast_proto::{ContentId, Timestamp};
+use xorcast_proto::Timestamp;
 
 use crate::{Command, OriginHealth, VenueState};
 
@@ -23,7 +23,7 @@ const PROPOSAL_INTERVAL: Duration = Duration::from_millis(200);
 pub(super) struct OriginMonitor {
     pub(super) origin_count: u8,
     /// Each origin's latest report, with its arrival time.
-    reports: BTreeMap<u8, (Timestamp, BTreeSet<ContentId>)>,
+    reports: BTreeMap<u8, (Timestamp, OriginReport)>,
     observing_since: Timestamp,
     last_tick_at: Timestamp,
     next_proposal_at: Timestamp,
@@ -41,7 +41,7 @@ impl OriginMonitor {
     }
 
     pub(super) fn record_report(&mut self, now: Timestamp, report: OriginReport) {
-        self.reports.insert(report.origin_index, (now, report.missing_contents));
+        self.reports.insert(report.origin_index, (now, report));
     }
 
     /// Returns the origins whose reports this replica receives.
@@ -66,7 +66,11 @@ impl OriginMonitor {
         let (committed, is_silence_trusted) =
             (state.get_origin_health(), now - self.observing_since >= RECONNECTION_TIMEOUT);
         let observe_origin = |index: u8| match self.reports.get(&index) {
-            Some((_, missing_contents)) => OriginHealth { is_alive: true, missing_contents: missing_contents.clone() },
+            Some((_, report)) => OriginHealth {
+                is_alive: true,
+                missing_contents: report.missing_contents.clone(),
+                channel_rates: report.channel_rates.clone(),
+            },
             None => {
                 let previous = committed.get(usize::from(index)).cloned();
                 let previous = previous.unwrap_or(OriginHealth { is_alive: true, ..OriginHealth::default() });

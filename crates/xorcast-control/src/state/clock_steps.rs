@@ -20,6 +20,7 @@ impl VenueState {
 
     pub(super) fn correct_times(&mut self, now: Timestamp, deadline: Timestamp) {
         self.origin_ledger.correct_times(now, now + MAX_CLOCK_LEAD);
+        self.channel_ledger.remove_outdated_claims(now, now + MAX_CLOCK_LEAD);
         let requests = self.open_requests.values_mut().filter(|request| request.deadline > deadline + MAX_CLOCK_LEAD);
         requests.for_each(|request| request.deadline = deadline);
         self.reservations.values_mut().for_each(|reservation| reservation.heard_at = reservation.heard_at.min(now));

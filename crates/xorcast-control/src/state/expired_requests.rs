@@ -32,6 +32,7 @@ impl VenueState {
             self.open_requests.remove(id);
             self.expired_requests.remove(id);
             self.reservations.remove(id);
+            self.channel_ledger.remove_claim(*id);
         }
     }
 
@@ -48,6 +49,7 @@ impl VenueState {
         }
         drop_oldest_requests(&mut self.expired_requests, .., MAX_EXPIRED_REQUEST_COUNT);
         self.remove_outdated_reservations(deadline_before);
+        self.channel_ledger.remove_outdated_claims(deadline_before, Timestamp(u64::MAX));
     }
 
     fn identify_file(&self, content: ContentId) -> Option<(ContentId, Hash)> {

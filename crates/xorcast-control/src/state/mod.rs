@@ -10,6 +10,7 @@ mod availability;
 mod catalog;
 mod cell_allocations;
 mod cell_forecasts;
+mod channels;
 mod clock_steps;
 mod configuration;
 mod demand;
@@ -55,7 +56,7 @@ use serde::{Deserialize, Serialize};
 use staged_parts::StagedParts;
 use totals::RequestTotals;
 use write_revisions::WriteRevisions;
-use xorcast_admission::{ArrivalHistory, Booking, OriginLedger, Reservation};
+use xorcast_admission::{ArrivalHistory, Booking, ChannelBooking, ChannelLedger, OriginLedger, Reservation};
 use xorcast_planner::{PlacementRecord, PlacementView};
 use xorcast_proto::{CellId, ContentId, Layout, PhoneId, PlayTerms, RefusalReason, RequestId, Timestamp};
 
@@ -105,6 +106,8 @@ pub struct VenueState {
     /// Only those that have changed since their admission.
     reservations: BTreeMap<RequestId, Reservation>,
     origin_ledger: OriginLedger,
+    #[serde(default, skip_serializing_if = "ChannelLedger::is_empty")]
+    channel_ledger: ChannelLedger,
     arrivals: ArrivalHistory,
     /// Counts the recorded placement reports.
     placement_revision: u64,
@@ -144,6 +147,7 @@ impl Default for VenueState {
             expired_requests: BTreeMap::new(),
             reservations: BTreeMap::new(),
             origin_ledger: OriginLedger::default(),
+            channel_ledger: ChannelLedger::default(),
             arrivals: ArrivalHistory::default(),
             placement_revision: 0,
             changed_phones: VecDeque::new(),
@@ -218,10 +222,12 @@ impl VenueState {
                 self.record_changed_phone(phone);
             }
             Command::WithdrawPieces { phone, ref lengths, .. } => self.withdraw_pieces(phone, lengths)?,
-            Command::Admit { request, ref clip_id, content, deadline, booking, play } => {
-                return Ok(self.admit_request(request, clip_id, content, deadline, booking, play));
+            Command::Admit { request, ref clip_id, content, deadline, booking, play, ref channel_booking } => {
+                let bookings = (booking, channel_booking.as_deref());
+                return Ok(self.admit_request(request, clip_id, content, deadline, bookings, play));
             }
             Command::SetOriginHealth(ref origins) => self.origin_health.clone_from(origins),
+            Command::RecordChannels(ref report) => self.record_channel_report(report),
             Command::RecordLoad(load) => self.origin_ledger.record_load(load),
             Command::RecordReservations(ref changes) => self.record_reservations(changes),
             Command::RecordArrivals(ref report) => self.arrivals.record_report(report),
@@ -279,6 +285,7 @@ impl VenueState {
         if std::mem::replace(&mut self.phase, phase) != phase && phase == Phase::Placement {
             if !is_outside_match {
                 self.end_match();
+                self.channel_ledger = ChannelLedger::default();
             }
             self.staged_parts.clear_parts();
             self.purge_versions();
@@ -291,7 +298,7 @@ impl VenueState {
         clip_id: &str,
         content: Option<ContentId>,
         deadline: Timestamp,
-        booking: Option<Booking>,
+        (booking, channel_booking): (Option<Booking>, Option<&ChannelBooking>),
         play: Option<AdmittedPlay>,
     ) -> Response {
         match self.get_current_version(clip_id) {
@@ -316,13 +323,18 @@ impl VenueState {
                 let request = OpenRequest { content, deadline, booking, play: play.map(|play| play.terms) };
                 // A repeated proposal books nothing further.
                 let is_repeated = self.open_requests.get(&id) == Some(&request);
-                if !is_repeated && booking.is_some_and(|booking| !self.origin_ledger.try_book(booking)) {
+                if is_repeated {
+                    return Response::Admitted;
+                }
+                if channel_booking.is_some_and(|booking| !self.fits_channel(id, booking))
+                    || booking.is_some_and(|booking| !self.origin_ledger.try_book(booking))
+                {
                     return Response::Refused(RefusalReason::Overloaded);
                 }
-                if !is_repeated {
-                    self.reservations.remove(&id);
-                }
+                self.reservations.remove(&id);
+                self.channel_ledger.remove_claim(id);
                 self.open_requests.insert(id, request);
+                channel_booking.inspect(|booking| self.record_claims(&booking.claims));
                 Response::Admitted
             }
         }
@@ -391,6 +403,10 @@ impl PlacementView for VenueState {
 
     fn get_origin_ledger(&self) -> &OriginLedger {
         &self.origin_ledger
+    }
+
+    fn fits_channel(&self, request: RequestId, booking: &ChannelBooking) -> bool {
+        self.channel_ledger.fits_booking(request, booking, |channel| self.get_measured_rate(channel))
     }
 
     fn get_arrival_history(&self) -> &ArrivalHistory {

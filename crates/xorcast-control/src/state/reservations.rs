@@ -44,6 +44,10 @@ impl VenueState {
         for (id, reservation) in changes {
             if self.is_reservation_new(*id, reservation) {
                 self.reservations.insert(*id, reservation.clone());
+                // A planner that has resumed the request meanwhile reports its claim again.
+                if reservation.state == ReservationState::Released {
+                    self.channel_ledger.remove_claim(*id);
+                }
             }
         }
     }

@@ -55,7 +55,15 @@ fn repeated_write_gets_the_first_response_and_does_not_wait() {
     state.apply(&Command::SetPhase(Phase::Live));
     let request = RequestId { phone: PhoneId(1), serial: RequestSerial(1) };
     let (content, deadline) = (Some(ContentId(1)), Timestamp(1));
-    let admission = Command::Admit { request, clip_id: "a".into(), content, deadline, booking: None, play: None };
+    let admission = Command::Admit {
+        channel_booking: None,
+        request,
+        clip_id: "a".into(),
+        content,
+        deadline,
+        booking: None,
+        play: None,
+    };
     assert_eq!(state.apply(&admission), Response::Admitted);
 
     let expected = state.clone();

@@ -31,6 +31,7 @@ fn get_listing(state: &VenueState) -> Listing {
 fn admit_request(state: &mut VenueState) -> Response {
     let (request, content) = (RequestId { phone: PhoneId(1), serial: RequestSerial(1) }, Some(ContentId(0)));
     state.apply(&Command::Admit {
+        channel_booking: None,
         request,
         clip_id: "secret".into(),
         content,

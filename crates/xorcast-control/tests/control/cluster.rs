@@ -309,6 +309,7 @@ impl Cluster {
         let status = PhoneStatus {
             downlink_bytes_per_second: None,
             round_trip_ms: None,
+            channel: None,
             decode_mb_s: 300,
             cell: self.phones[phone].cell,
             has_radio: true,

@@ -29,7 +29,11 @@ fn run_origins(cluster: &mut Cluster, duration_ms: u64, reporters: &[Reporter]) 
     for time_ms in (0..duration_ms).step_by(10) {
         for &(origin_index, replicas, missing) in reporters.iter().filter(|_| time_ms % 200 == 0) {
             for &replica in replicas {
-                let report = OriginReport { origin_index, missing_contents: missing.iter().copied().collect() };
+                let report = OriginReport {
+                    origin_index,
+                    missing_contents: missing.iter().copied().collect(),
+                    channel_rates: Default::default(),
+                };
                 let (input, node) = (ReplicaInput::OriginReport(report), &mut cluster.nodes[replica]);
                 node.replica.handle_input(cluster.now, &cluster.state, input, &mut Vec::new());
             }

@@ -110,6 +110,7 @@ fn list_commands() -> Vec<Command> {
         Command::WhileIdle { command: Box::new(Command::SetPhase(Phase::Live)), pauses_admission: false },
         Command::SetPeering(false),
         Command::Admit {
+            channel_booking: None,
             request,
             clip_id: "a".into(),
             content: Some(content),
@@ -161,6 +162,7 @@ fn list_commands() -> Vec<Command> {
         Command::ResumeAdmission { revision: 0 },
         Command::RecordLoad(CellLoad { cell: CellId(2), ..load }),
         Command::SetOriginHealth(vec![xorcast_control::OriginHealth {
+            channel_rates: Default::default(),
             is_alive: true,
             missing_contents: [xorcast_proto::ContentId(1)].into(),
         }]),

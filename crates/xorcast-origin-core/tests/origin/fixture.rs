@@ -41,6 +41,7 @@ pub fn create_config(origin_index: u8, origin_count: u8) -> OriginConfig {
         origin_count,
         replica_count: 3,
         link_bytes_per_second: None,
+        channel_bytes_per_second: None,
         connection_window_bytes: (origin_count == 1).then_some(100_000),
     }
 }
@@ -59,7 +60,7 @@ pub fn query_pieces(pieces: Range<PieceIndex>) -> FetchQuery {
 }
 
 pub fn verify_fetch(phone: u64, authorization: FetchAuthorization, query: FetchQuery) -> VerifiedRequest {
-    let request = OriginRequest::Fetch { id: 1, authorization: Box::new(authorization), query };
+    let request = OriginRequest::Fetch { id: 1, authorization: Box::new(authorization), query, channel: None };
     verify_request(&COORDINATOR_KEY.verifying_key(), PhoneId(phone), request)
 }
 

@@ -257,7 +257,7 @@ impl Cluster {
             deadline: get_timestamp(),
         });
         let query = FetchQuery::Symbols { pieces: pieces.to_vec(), stripes: 0..clip.manifest.geometry.stripe_count };
-        OriginRequest::Fetch { id: 1, authorization: Box::new(FetchAuthorization::Grant(grant)), query }
+        OriginRequest::Fetch { id: 1, authorization: Box::new(FetchAuthorization::Grant(grant)), query, channel: None }
     }
 
     pub async fn fetch_pieces(

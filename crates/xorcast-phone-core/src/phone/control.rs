@@ -136,6 +136,7 @@ impl Phone {
             offers: self.retained.list_offers(),
             downlink_bytes_per_second: self.link_meter.get_bytes_per_second(),
             round_trip_ms: self.link_meter.get_round_trip().map(|time| time.as_millis().try_into().unwrap_or(u32::MAX)),
+            channel: self.get_channel(),
         }
     }
 

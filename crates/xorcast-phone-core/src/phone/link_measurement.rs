@@ -1,16 +1,38 @@
-//! Applies the measurements of the phone's link to its timeouts, and reports them to the planner.
+//! Applies the measurements of the phone's link to its timeouts, and reports them and its channel to the planner.
 
 use std::time::Duration;
 
-use xorcast_proto::Timestamp;
+use xorcast_proto::{ChannelId, Timestamp};
 
 use super::Phone;
 use crate::Output;
 
 impl Phone {
+    /// Sets the Wi-Fi channel, or `None` if the phone is on none or cannot tell.
+    pub fn set_channel(&mut self, channel: Option<ChannelId>, outputs: &mut Vec<Output>) {
+        self.reported_channel = channel;
+        let channel = channel.filter(|_| self.venue_has_channels);
+        if channel != self.get_channel() {
+            self.fetcher.set_channel(channel, outputs);
+            self.send_status_to_planner(outputs);
+        }
+    }
+
+    /// Returns the channel that the servers are told of. A venue without `channel_mbit_s` has none.
+    pub fn get_channel(&self) -> Option<ChannelId> {
+        self.fetcher.get_channel()
+    }
+
+    /// Sets whether the venue's configuration has `channel_mbit_s`. The initial value is `false`.
+    pub fn enable_channels(&mut self, is_enabled: bool, outputs: &mut Vec<Output>) {
+        self.venue_has_channels = is_enabled;
+        self.set_channel(self.reported_channel, outputs);
+    }
+
     /// Takes `byte_count` bytes from an origin that have arrived over `duration`, during which a response was incomplete.
     /// Call it before [`Self::handle_origin_response`], so that the planner has the rate before the fetch's result.
     pub fn record_transfer(&mut self, now: Timestamp, byte_count: u64, duration: Duration, outputs: &mut Vec<Output>) {
+        self.fetcher.record_transfer(now, byte_count, duration, outputs);
         let piece_bytes = self.config.to_nominal_bytes(self.config.geometry.piece_bytes());
         if self.link_meter.record_transfer(now, byte_count, duration, piece_bytes) {
             self.send_status_to_planner(outputs);

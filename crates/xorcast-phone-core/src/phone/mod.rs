@@ -23,7 +23,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use xorcast_coding::{VerifyingKey, hash_bytes};
-use xorcast_proto::{CellId, RequestSerial, Timestamp, VenueParameters};
+use xorcast_proto::{CellId, ChannelId, RequestSerial, Timestamp, VenueParameters};
 use xorcast_radio_core::RadioEvent;
 
 use self::control::PlannerLink;
@@ -46,6 +46,8 @@ pub struct Phone {
     config: PhoneConfig,
     storage: Arc<dyn Storage>,
     radio_cell: Option<CellId>,
+    reported_channel: Option<ChannelId>,
+    venue_has_channels: bool,
     link: PlannerLink,
     sharing: Sharing,
     delayed_orders: Vec<DelayedOrder>,
@@ -75,6 +77,8 @@ impl Phone {
             config,
             storage,
             radio_cell: None,
+            reported_channel: None,
+            venue_has_channels: false,
             link: PlannerLink::default(),
             sharing: Sharing::default(),
             delayed_orders: Vec::new(),

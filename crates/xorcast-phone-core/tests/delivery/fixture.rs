@@ -420,7 +420,7 @@ impl Fixture {
                     }
                     self.log.messages.push((replica.0, message));
                 }
-                Output::SendToOrigin { origin, request: OriginRequest::Fetch { id, query, authorization } } => {
+                Output::SendToOrigin { origin, request: OriginRequest::Fetch { id, query, authorization, .. } } => {
                     let is_for_seek = matches!(*authorization, FetchAuthorization::Seek(_));
                     let content = authorization.get_content();
                     self.log.fetches.push(OpenFetch { origin, id, content, query, is_for_seek, authorization });
@@ -428,6 +428,7 @@ impl Fixture {
                 Output::SendToOrigin { request: OriginRequest::Cancel { id }, .. } => {
                     self.log.fetches.retain(|fetch| fetch.id != id);
                 }
+                Output::SendToOrigin { request: OriginRequest::ReportTransfer(_), .. } => {}
                 Output::Radio(command) => self.log.radio_commands.push(command),
                 Output::RunJob(job) => self.log.jobs.push(job),
                 Output::Request { serial, event: RequestEvent::Readable { stream_bytes } } => {

@@ -202,6 +202,7 @@ impl Interpreter<'_> {
             Command::SetConsent { is_sharing } => {
                 self.consent_reporter.report_change(is_sharing, get_timestamp(), self.phone.set_consent(is_sharing));
             }
+            Command::SetChannel { channel } => self.phone.set_channel(channel),
             Command::SetSuspended { is_suspended } => self.phone.set_suspended(is_suspended),
             Command::SetFill { is_allowed, fill_fraction } => {
                 self.phone.set_fill_allowed(is_allowed);

@@ -1,5 +1,6 @@
 //! The planner's state machine: admission and phone messages.
 
+mod channels;
 mod reservations;
 mod timer;
 
@@ -67,6 +68,8 @@ pub struct Planner {
     prober: Prober,
     /// The requests of phones that have left or fallen silent. A phone that returns gets no new allowances.
     departed_requests: Vec<DepartedRequest>,
+    /// The requests that full channels have refused since the last report.
+    channel_refusals: std::collections::BTreeMap<xorcast_proto::ChannelId, u64>,
     random: fastrand::Rng,
     counters: PlannerStatistics,
 }
@@ -102,6 +105,7 @@ impl Planner {
             resumed_at: Timestamp::default(),
             prober: Prober::default(),
             departed_requests: Vec::new(),
+            channel_refusals: Default::default(),
             random,
             counters: PlannerStatistics::default(),
         }
@@ -355,7 +359,8 @@ impl Planner {
             self.cell.postpone_request(slot, deadline + max_postponement.mul_f64(share));
         }
         (stalled_time <= MAX_BRIEF_SUSPENSION && !is_released)
-            || self.admission.fits_without_faults(now, view, (&mut self.cell, &self.clock))
+            || (self.admission.fits_without_faults(now, view, (&mut self.cell, &self.clock))
+                && self.fits_channel(now, view, slot))
     }
 
     /// Postpones the request until it takes no capacity from others.
@@ -455,7 +460,10 @@ impl Planner {
         slot: RequestSlot,
         occasion: Occasion,
     ) -> Result<Option<Booking>, Overloaded> {
-        self.admission.check_request(now, view, (&mut self.cell, &self.clock), slot, occasion)
+        let booking = self.admission.check_request(now, view, (&mut self.cell, &self.clock), slot, occasion)?;
+        // The commit of a new request tests its channel.
+        let is_returning = matches!(occasion, Occasion::Resumption | Occasion::Suspension);
+        if is_returning && !self.fits_channel(now, view, slot) { Err(Overloaded) } else { Ok(booking) }
     }
 
     fn draw_refusal(&mut self, reason: RefusalReason) -> Refusal {

@@ -33,6 +33,7 @@ impl Planner {
             is_sharing: false,
             downlink_bytes_per_second: None,
             round_trip_ms: None,
+            channel: None,
             decode_mb_s: DEFAULT_DECODE_MB_S,
             offers: Vec::new(),
         };

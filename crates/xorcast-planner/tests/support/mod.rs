@@ -208,6 +208,7 @@ impl MockCell {
             is_sharing: false,
             downlink_bytes_per_second: None,
             round_trip_ms: None,
+            channel: None,
             decode_mb_s: 300,
             offers: Vec::new(),
         };

@@ -12,7 +12,7 @@ use std::time::Duration;
 use xorcast_control::Command;
 use xorcast_phone_core::Phone;
 use xorcast_proto::timing::HANDSHAKE_ROUND_TRIPS;
-use xorcast_proto::{Assignment, CellId, PhoneId, ReplicaIndex, RequestSerial, Timestamp};
+use xorcast_proto::{Assignment, CellId, ChannelId, PhoneId, ReplicaIndex, RequestSerial, Timestamp};
 use xorcast_radio::{Bus, RadioEvent, Station};
 use xorcast_workload::{EventKind, Outcome, TrafficRecord};
 
@@ -42,6 +42,7 @@ pub(crate) struct PhoneNode {
     pub placement: PlacementDriver,
     /// `None` outside the venue.
     radio_cell: Option<CellId>,
+    channel: Option<ChannelId>,
     frame_loss: Option<f64>,
     is_malicious: bool,
     is_traced: bool,
@@ -70,6 +71,7 @@ impl PhoneNode {
             client: Client::default(),
             placement,
             radio_cell: phone.cell,
+            channel: phone.channel,
             frame_loss: None,
             is_malicious: false,
             is_traced: context.options.traced_phones.contains(&phone.id),
@@ -89,6 +91,7 @@ impl PhoneNode {
         }
         self.start_count += 1;
         self.process = Some(Process::new(runtime.context, self));
+        self.report_channel(now, runtime);
         self.attach_radio(now, Station::default(), bus, runtime);
         self.set_consent(now, self.has_consent, runtime);
         for replica in (0..runtime.context.workload.scenario.coordinator_count).map(ReplicaIndex) {
@@ -211,7 +214,14 @@ impl PhoneNode {
             }
             EventKind::PhoneRestart { .. } => self.start_process(now, bus, runtime),
             EventKind::PhonePause { .. } => _ = self.pause_backlog.get_or_insert_default(),
-            EventKind::PhoneResume { .. } => self.resume_process(now, statuses, bus, runtime),
+            EventKind::PhoneResume { .. } => {
+                self.resume_process(now, statuses, bus, runtime);
+                self.report_channel(now, runtime);
+            }
+            EventKind::Move { channel, .. } => {
+                self.channel = channel;
+                self.report_channel(now, runtime);
+            }
             EventKind::PhoneCorrupt { share, .. } => self.placement.cache.damage_pieces(share, self.rng.u64(..)),
             EventKind::PhoneMalicious { .. } => self.is_malicious = true,
             EventKind::PhoneLoss { loss, .. } => {
@@ -219,6 +229,17 @@ impl PhoneNode {
                 bus.set_phone_loss(self.id, loss);
             }
             kind => unreachable!("{kind:?} is not routed to a phone"),
+        }
+    }
+
+    /// Does what the app does at its start, after a suspension and when the phone roams.
+    fn report_channel(&mut self, now: Timestamp, runtime: &mut Runtime) {
+        let (workload, channel) = (runtime.context.workload, self.channel);
+        if workload.has_channels() && workload.phones[self.index].reports_channel && self.pause_backlog.is_none() {
+            self.call_phone(now, runtime, |phone, outputs| {
+                phone.enable_channels(true, outputs);
+                phone.set_channel(channel, outputs)
+            });
         }
     }
 

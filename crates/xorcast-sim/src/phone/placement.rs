@@ -60,7 +60,8 @@ pub(crate) struct PlacementDriver {
     pub(super) cache: Arc<Cache>,
     open_fill: Option<OpenFill>,
     verified_grant: Option<(Box<Signed<FillGrant>>, VerifiedFill)>,
-    fill_origin: u8,
+    /// Counts the failed fills. Each moves the phone to the next origin.
+    failure_count: usize,
     is_scrubbing: bool,
     /// Pieces in the acknowledged reports, indexed by content ID.
     recorded_counts: Vec<u16>,
@@ -92,7 +93,7 @@ impl PlacementDriver {
             cache: Arc::new(Cache::new(context.library.clone())),
             open_fill: None,
             verified_grant: None,
-            fill_origin: xorcast_proto::list_origins(phone.id, context.workload.scenario.origin_count.into())[0] as u8,
+            failure_count: 0,
             is_scrubbing: false,
             recorded_counts: vec![0; context.library.versions.len()],
             recorded_sequence: 0,
@@ -293,11 +294,14 @@ impl PhoneNode {
             Some(_) => (0, 2 * signature_bytes + u64::from(batch_count) * DIGEST_BYTES),
         };
         self.placement.open_fill = Some(OpenFill { batch, wrong_pieces });
-        match fill {
+        let channel = self.process.as_ref().and_then(|process| process.phone.get_channel());
+        let origin_count = runtime.context.workload.scenario.origin_count.into();
+        let first_origin = xorcast_proto::list_origins(self.id, channel, origin_count)[0];
+        match fill.map(|fill| fill.with_channel(channel)) {
             Some(fill) => runtime.send_to_origin(
                 now,
                 self.id,
-                self.placement.fill_origin,
+                ((first_origin + self.placement.failure_count) % origin_count) as u8,
                 OriginInput::Fill { connection, fill, piece_count, header_bytes },
             ),
             None => self.finish_fill(now, 0, true, runtime),
@@ -315,8 +319,7 @@ impl PhoneNode {
             Some(wrong_pieces) => driver.machine.finish_store(now, piece_count, &wrong_pieces, false),
             None => driver.machine.finish_download(now, piece_count, has_failed),
         }
-        driver.fill_origin =
-            (driver.fill_origin + u8::from(has_failed)) % runtime.context.workload.scenario.origin_count;
+        driver.failure_count += usize::from(has_failed);
         self.poll_placement(now, runtime);
     }
 }

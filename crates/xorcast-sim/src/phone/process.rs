@@ -252,7 +252,7 @@ impl PhoneNode {
         runtime: &mut Runtime,
     ) {
         let mut fetch = None;
-        if let OriginRequest::Fetch { id, authorization, query } = &request {
+        if let OriginRequest::Fetch { id, authorization, query, .. } = &request {
             match (&**authorization, query) {
                 (FetchAuthorization::Acceptance(_), FetchQuery::Symbols { pieces, .. }) => {
                     runtime.counters.unplanned_piece_count += pieces.len() as u64

@@ -115,6 +115,7 @@ impl CellModel {
             is_sharing,
             downlink_bytes_per_second: None,
             round_trip_ms: None,
+            channel: None,
             decode_mb_s: 300,
             offers: Vec::new(),
         };

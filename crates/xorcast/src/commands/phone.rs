@@ -40,6 +40,9 @@ pub struct Arguments {
     /// The cell of the ticketed seat.
     #[arg(long, value_name = "CELL", default_value_t = 0)]
     ticket_cell: u32,
+    /// The Wi-Fi channel of the ticketed seat. The command set_channel replaces it.
+    #[arg(long, value_name = "CHANNEL")]
+    ticket_channel: Option<u64>,
     /// Limit on the cache. The default is the venue's typical_quota_bytes.
     #[arg(long, value_name = "BYTES")]
     quota_bytes: Option<u64>,
@@ -112,6 +115,7 @@ fn build_options(arguments: &Arguments) -> anyhow::Result<PhoneOptions> {
     let quota_bytes = arguments.quota_bytes.unwrap_or(cluster.venue.typical_quota_bytes);
     Ok(PhoneOptions {
         follows_typical_quota: arguments.quota_bytes.is_none(),
+        ticket_channel: arguments.ticket_channel.map(xorcast_proto::ChannelId),
         fill_origin: arguments.fill_origin,
         gateway_port: arguments.gateway_port,
         fill_fraction: arguments.fill_fraction,

@@ -34,6 +34,7 @@ pub fn convert_state(mut state: version4::State) -> VenueState {
         expired_requests: transcode_value(state.expired_requests),
         reservations: Default::default(),
         origin_ledger: transcode_value(state.origin_ledger),
+        channel_ledger: Default::default(),
         arrivals: transcode_value(state.arrivals),
         placement_revision: transcode_value(state.placement_revision),
         changed_phones: transcode_value(state.changed_phones),

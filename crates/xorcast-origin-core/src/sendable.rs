@@ -1,0 +1,128 @@
+//! The transfers that can be sent, in service order, and the pace of each Wi-Fi channel.
+//!
+//! A channel divides its rate equally among the phones that are receiving, whatever their deadlines. So the origin keeps
+//! the channel's queue itself: it offers only the channel's first transfer, and none until the previous chunk has had
+//! its airtime. Each channel then serves priorities and deadlines in order, also for the phones of different cells.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use xorcast_proto::{ChannelId, FetchId, Priority, Timestamp};
+
+use crate::ConnectionId;
+use crate::queue::{FetchKey, Rank};
+
+/// A driver or a disk can be this late without losing a channel's airtime.
+const MAX_CREDIT: Duration = Duration::from_millis(30);
+
+#[derive(Default)]
+struct ChannelQueue {
+    transfers: BTreeMap<Rank, FetchKey>,
+    /// When the last chunk has had its airtime.
+    busy_until: Option<Timestamp>,
+    is_paused: bool,
+}
+
+impl ChannelQueue {
+    fn get_ready_transfer(&self) -> Option<(Rank, FetchKey)> {
+        self.transfers.first_key_value().filter(|_| !self.is_paused).map(|(&rank, &key)| (rank, key))
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct SendableTransfers {
+    /// Those on no channel, and the first of each channel that is not paused.
+    ready: BTreeMap<Rank, FetchKey>,
+    connection_channels: FxHashMap<ConnectionId, ChannelId>,
+    /// Only the channels that have a transfer or are paused.
+    channels: FxHashMap<ChannelId, ChannelQueue>,
+    resumptions: BTreeSet<(Timestamp, ChannelId)>,
+}
+
+impl SendableTransfers {
+    pub fn get_ready(&self) -> &BTreeMap<Rank, FetchKey> {
+        &self.ready
+    }
+
+    pub fn get_channel(&self, connection: ConnectionId) -> Option<ChannelId> {
+        self.connection_channels.get(&connection).copied()
+    }
+
+    pub fn insert(&mut self, rank: Rank, key: FetchKey) {
+        self.update_transfers(key.0, |transfers| transfers.insert(rank, key));
+    }
+
+    /// Returns whether the transfer was sendable.
+    pub fn remove(&mut self, rank: Rank, connection: ConnectionId) -> bool {
+        self.update_transfers(connection, |transfers| transfers.remove(&rank)).is_some()
+    }
+
+    /// `transfers` are those of `connection`, whether sendable or not.
+    pub fn set_channel(
+        &mut self,
+        connection: ConnectionId,
+        channel: Option<ChannelId>,
+        transfers: impl Iterator<Item = (Rank, FetchId)>,
+    ) {
+        if self.get_channel(connection) == channel {
+            return;
+        }
+        let moved_transfers = Vec::from_iter(transfers.filter(|&(rank, _)| self.remove(rank, connection)));
+        match channel {
+            Some(channel) => self.connection_channels.insert(connection, channel),
+            None => self.connection_channels.remove(&connection),
+        };
+        moved_transfers.into_iter().for_each(|(rank, id)| self.insert(rank, (connection, id)));
+    }
+
+    /// Pauses `channel`, which must not be paused, for the `airtime` of a chunk that is sent at `now`.
+    pub fn charge_airtime(&mut self, now: Timestamp, channel: ChannelId, airtime: Duration) {
+        let busy_until = self.update_channel(channel, |queue| {
+            queue.is_paused = true;
+            *queue.busy_until.insert(queue.busy_until.map_or(now, |time| time.max(now - MAX_CREDIT)) + airtime)
+        });
+        self.resumptions.insert((busy_until, channel));
+    }
+
+    pub fn resume_channels(&mut self, now: Timestamp) {
+        while let Some(&(time, channel)) = self.resumptions.first().filter(|&&(time, _)| time <= now) {
+            self.resumptions.remove(&(time, channel));
+            self.update_channel(channel, |queue| queue.is_paused = false);
+        }
+    }
+
+    pub fn next_timeout(&self) -> Option<Timestamp> {
+        self.resumptions.first().map(|&(time, _)| time)
+    }
+
+    /// Lists the paused channels on which a deadline or a player waits.
+    pub fn list_backlogged_channels(&self) -> impl Iterator<Item = ChannelId> {
+        let is_urgent = |(priority, ..): &Rank| *priority <= Priority::Playback;
+        let is_backlogged =
+            move |queue: &ChannelQueue| queue.is_paused && queue.transfers.keys().next().is_some_and(is_urgent);
+        self.channels.iter().filter(move |(_, queue)| is_backlogged(queue)).map(|(&channel, _)| channel)
+    }
+
+    fn update_transfers<T>(
+        &mut self,
+        connection: ConnectionId,
+        change: impl FnOnce(&mut BTreeMap<Rank, FetchKey>) -> T,
+    ) -> T {
+        match self.get_channel(connection) {
+            Some(channel) => self.update_channel(channel, |queue| change(&mut queue.transfers)),
+            None => change(&mut self.ready),
+        }
+    }
+
+    fn update_channel<T>(&mut self, channel: ChannelId, change: impl FnOnce(&mut ChannelQueue) -> T) -> T {
+        let queue = self.channels.entry(channel).or_default();
+        queue.get_ready_transfer().inspect(|(rank, _)| _ = self.ready.remove(rank));
+        let result = change(queue);
+        self.ready.extend(queue.get_ready_transfer());
+        if queue.transfers.is_empty() && !queue.is_paused {
+            self.channels.remove(&channel);
+        }
+        result
+    }
+}
