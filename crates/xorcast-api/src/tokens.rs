@@ -39,7 +39,7 @@ pub struct TokenRequest {
     pub lifetime_s: u64,
     /// Required with the scope `phone`, and not allowed with any other.
     pub phone_id: Option<PhoneId>,
-    /// A seat of the seat map. The response then has its cell.
+    /// A seat of the seat map. The response then has its cell and its channel.
     pub seat: Option<String>,
 }
 
@@ -49,6 +49,9 @@ pub struct IssuedToken {
     pub token_id: u64,
     pub expires_at_unix_s: u64,
     pub ticket_cell: Option<CellId>,
+    /// The seat's Wi-Fi channel, if the seat map has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ticket_channel: Option<xorcast_proto::ChannelId>,
 }
 
 /// A token of any scope but `phone` that the API has issued.

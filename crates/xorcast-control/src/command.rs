@@ -49,6 +49,11 @@ pub enum Command {
     SetCellForecasts(Vec<xorcast_api::CellForecast>),
     /// Replaces the seat-to-cell map.
     ImportSeats(Vec<(String, CellId)>),
+    /// Like `ImportSeats`, with the Wi-Fi channels of the seats that have one.
+    ImportSeatsWithChannels {
+        seats: Vec<(String, CellId)>,
+        channels: std::collections::BTreeMap<String, xorcast_proto::ChannelId>,
+    },
     /// Revokes a token and the staff tokens that descend from it, but none of `kept_token_ids` or their descendants.
     /// The response is `Revoked`.
     RevokeToken {

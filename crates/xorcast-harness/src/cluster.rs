@@ -47,8 +47,9 @@ pub struct LocalCluster {
 impl LocalCluster {
     /// Starts a new cluster on free loopback ports, and waits until it is ready. The match is in the placement phase.
     pub async fn start(options: ClusterOptions) -> Result<Self> {
-        let topology =
+        let mut topology =
             Topology::allocate_loopback(options.coordinator_count, options.origin_count, options.venue.cell_count)?;
+        topology.radios.retain(|_| options.venue.bus_mbit_s > 0.0);
         let mut setup = ClusterSetup::generate(options.venue.clone(), topology)?;
         setup.config.replicas_per_phone = options.replicas_per_phone;
         let directory = tempfile::Builder::new().prefix("xorcast-").tempdir_in(&options.work_directory)?.keep();

@@ -246,6 +246,14 @@ impl ApiClient {
         Ok(self.send_with_failover(Method::PUT, "/v1/seats", add_body).await?.json().await?)
     }
 
+    pub async fn list_channels(&self) -> Result<Vec<crate::ChannelStatus>, ApiError> {
+        self.get_json("/v1/channels").await
+    }
+
+    pub async fn list_seat_channels(&self) -> Result<BTreeMap<String, xorcast_proto::ChannelId>, ApiError> {
+        self.get_json("/v1/seat-channels").await
+    }
+
     pub async fn list_seats(&self) -> Result<BTreeMap<String, CellId>, ApiError> {
         self.get_json("/v1/seats").await
     }

@@ -220,6 +220,7 @@ fn can_undo_later_writes(command: &Command) -> bool {
             | SetPeering(_)
             | ResumeTokenRenewal
             | ImportSeats(_)
+            | ImportSeatsWithChannels { .. }
             | Publish(_)
             | UpdateClips(_)
             | SetForecast(_)

@@ -11,6 +11,11 @@ impl VenueState {
         &self.channel_ledger
     }
 
+    /// Returns the channel of each seat that has one.
+    pub fn get_seat_channels(&self) -> &std::collections::BTreeMap<String, ChannelId> {
+        &self.seat_channels
+    }
+
     /// Lists the channels in the order of their IDs.
     pub fn list_channels(&self, now: Timestamp, parameters: &VenueParameters) -> Vec<ChannelStatus> {
         let to_mbit_s = |bytes_per_second: u64| bytes_per_second as f64 / to_bytes_per_second(1.0);

@@ -28,7 +28,10 @@ impl VenueState {
         let settings = [
             (self.phase != later.phase, format!("`xorcast phase {}`", later.phase.as_str())),
             (self.is_peering_enabled != later.is_peering_enabled, format!("`xorcast peering {peering}`")),
-            (self.seats != later.seats, format!("the import of a map of {} seats", later.seats.len())),
+            (
+                self.seats != later.seats || self.seat_channels != later.seat_channels,
+                format!("the import of a map of {} seats", later.seats.len()),
+            ),
             (self.catalog.sections != later.catalog.sections, "the change of the cells' forecasts".to_owned()),
             (match_count > 0, format!("the statistics of {match_count} matches")),
             (

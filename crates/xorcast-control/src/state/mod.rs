@@ -96,6 +96,8 @@ pub struct VenueState {
     first_live_content: ContentId,
     is_peering_enabled: bool,
     seats: BTreeMap<String, CellId>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    seat_channels: BTreeMap<String, xorcast_proto::ChannelId>,
     revoked_token_ids: BTreeSet<u64>,
     issued_tokens: IssuedTokens,
     catalog: Catalog,
@@ -138,6 +140,7 @@ impl Default for VenueState {
             first_live_content: ContentId(0),
             is_peering_enabled: true,
             seats: BTreeMap::new(),
+            seat_channels: BTreeMap::new(),
             revoked_token_ids: BTreeSet::new(),
             issued_tokens: IssuedTokens::default(),
             catalog: Catalog::default(),
@@ -202,7 +205,12 @@ impl VenueState {
             Command::ApplyClipTimes { now } => self.apply_clip_times(now)?,
             Command::SetForecast(ref forecasts) => self.catalog.set_forecast(forecasts)?,
             Command::SetCellForecasts(ref forecasts) => self.catalog.set_cell_forecasts(forecasts)?,
-            Command::ImportSeats(ref seats) => self.seats = build_seat_map(seats)?,
+            Command::ImportSeats(ref seats) => {
+                (self.seats, self.seat_channels) = (build_seat_map(seats)?, BTreeMap::new())
+            }
+            Command::ImportSeatsWithChannels { ref seats, ref channels } => {
+                (self.seats, self.seat_channels) = (build_seat_map(seats)?, channels.clone());
+            }
             Command::RevokeToken { token_id, ref kept_token_ids, keeps_phone_tokens } => {
                 return Ok(Response::Revoked(self.revoke_token_tree(token_id, kept_token_ids, keeps_phone_tokens)));
             }
@@ -442,7 +450,7 @@ impl PlacementView for VenueState {
 /// Fails if every state would reject `command`.
 pub fn validate_command(command: &Command) -> Result<(), CommandError> {
     match command {
-        Command::ImportSeats(seats) => build_seat_map(seats).map(drop),
+        Command::ImportSeats(seats) | Command::ImportSeatsWithChannels { seats, .. } => build_seat_map(seats).map(drop),
         Command::SetCellForecasts(forecasts) => cell_forecasts::group_forecasts(forecasts).map(drop),
         command => validate_catalog_command(command),
     }

@@ -86,7 +86,7 @@ fn list_targets(command: &Command) -> Vec<Target> {
         Command::SetPeering(_) => vec![Target::Peering],
         Command::ResumeTokenRenewal => vec![Target::TokenRenewal],
         Command::SetCellForecasts(_) => vec![Target::CellForecasts],
-        Command::ImportSeats(_) => vec![Target::Seats],
+        Command::ImportSeats(_) | Command::ImportSeatsWithChannels { .. } => vec![Target::Seats],
         Command::SetConfig { .. } => vec![Target::Config],
         Command::Publish(clips) => clips.iter().map(|clip| create_clip_target(&clip.clip_id)).collect(),
         Command::UpdateClips(clips) => clips.iter().map(|clip| create_clip_target(&clip.clip_id)).collect(),

@@ -74,6 +74,10 @@ pub fn describe_command(command: &Command) -> Option<String> {
             let hash = xorcast_coding::hash_bytes(&xorcast_proto::wire::encode_message(seats));
             format!("import {} seats with hash {}", seats.len(), xorcast_coding::format_hash(&hash))
         }
+        Command::ImportSeatsWithChannels { seats, channels } => {
+            let hash = xorcast_coding::hash_bytes(&xorcast_proto::wire::encode_message(&(seats, channels)));
+            format!("import {} seats and their channels with hash {}", seats.len(), xorcast_coding::format_hash(&hash))
+        }
         Command::TakeDown { clip_ids } => format!("take down {clip_ids:?}"),
         Command::SetCellForecasts(weights) => {
             let hash = xorcast_coding::hash_bytes(&xorcast_proto::wire::encode_message(weights));

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use xorcast_api::{Phase, SeatImport};
 use xorcast_control::Command;
 use xorcast_csv::{CsvError, CsvReader, normalize_id};
-use xorcast_proto::CellId;
+use xorcast_proto::{CellId, ChannelId};
 
 use super::archive::collect_revocations;
 use super::audit::AuditEntry;
@@ -48,23 +48,44 @@ pub async fn list_seats(State(context): ContextState) -> JsonResult<BTreeMap<Str
     query_state(context, |_, state| state.get_seats().clone()).await
 }
 
+pub async fn list_seat_channels(State(context): ContextState) -> JsonResult<BTreeMap<String, ChannelId>> {
+    query_state(context, |_, state| state.get_seat_channels().clone()).await
+}
+
 pub async fn import_seats(State(context): ContextState, committer: Committer, body: Bytes) -> JsonResult<SeatImport> {
     let cell_count = context.get_committed_config().map_err(HttpError::for_unavailable_service)?.venue.cell_count;
-    let parse_task = tokio::task::spawn_blocking(move || parse_seats(&body, cell_count));
-    let seats = parse_task.await.map_err(HttpError::for_unavailable_service)?.map_err(HttpError::for_invalid_input)?;
+    let parse_task = tokio::task::spawn_blocking(move || {
+        let mut channels = BTreeMap::new();
+        parse_seats(&body, cell_count, &mut channels).map(|seats| (seats, channels))
+    });
+    let (seats, channels) =
+        parse_task.await.map_err(HttpError::for_unavailable_service)?.map_err(HttpError::for_invalid_input)?;
     if seats.is_empty() {
         return Err(HttpError::for_invalid_input("the seat map has no rows below its header"));
     }
     let mut seat_counts = vec![0; cell_count as usize];
     HashSet::<_>::from_iter(&seats).into_iter().for_each(|(_, cell)| seat_counts[cell.0 as usize] += 1);
-    committer.commit_command(Command::ImportSeats(seats)).await?;
+    let command = if channels.is_empty() {
+        Command::ImportSeats(seats)
+    } else {
+        Command::ImportSeatsWithChannels { seats, channels }
+    };
+    committer.commit_command(command).await?;
     Ok(Json(SeatImport { seat_counts }))
 }
 
-fn parse_seats(csv_bytes: &[u8], cell_count: u32) -> Result<Vec<(String, CellId)>, CsvError> {
+/// Adds the values of the optional column `channel` to `channels`.
+fn parse_seats(
+    csv_bytes: &[u8],
+    cell_count: u32,
+    channels: &mut BTreeMap<String, ChannelId>,
+) -> Result<Vec<(String, CellId)>, CsvError> {
     let mut row_count = 0;
     CsvReader::new(csv_bytes, "the seat map", &["seat", "cell"])?.reject_totals("seat", "cell").map_rows(|row| {
         let (seat, cell): (String, u32) = (row.parse_field("seat")?, row.parse_field("cell")?);
+        let channel =
+            (!row.get_text("channel").is_empty()).then(|| row.parse_field("channel").map(ChannelId)).transpose()?;
+        let previous_channel = channel.and_then(|channel| channels.insert(normalize_id(&seat), channel));
         row_count += 1;
         let problem = if cell >= cell_count {
             format!("cell {cell} does not exist; the venue has {cell_count} cells, numbered from 0")
@@ -72,6 +93,8 @@ fn parse_seats(csv_bytes: &[u8], cell_count: u32) -> Result<Vec<(String, CellId)
             format!("the seat has {} bytes; the limit is {MAX_SEAT_BYTES}", seat.len())
         } else if seat.contains(char::is_control) {
             format!("the seat {seat:?} has a control character")
+        } else if let Some((first, second)) = previous_channel.zip(channel).filter(|(first, second)| first != second) {
+            format!("the seat {seat:?} is on both channel {first} and channel {second}")
         } else if row_count > MAX_SEAT_COUNT {
             format!("the limit is {MAX_SEAT_COUNT} seats")
         } else {

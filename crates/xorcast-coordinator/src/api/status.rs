@@ -88,6 +88,11 @@ pub fn build_status(context: &Context) -> Status {
     }
 }
 
+pub async fn list_channels(State(context): ContextState) -> Json<Vec<xorcast_api::ChannelStatus>> {
+    let parameters = context.get_parameters();
+    Json(context.venue.read_state().list_channels(get_timestamp(), &parameters))
+}
+
 pub async fn commit_attendance(State(context): ContextState) -> JsonResult<()> {
     wait_for_commit(commit_connected_phones(&context).map(Some)).await.map(Json)
 }

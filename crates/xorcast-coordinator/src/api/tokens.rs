@@ -66,6 +66,8 @@ pub async fn issue_token(
         let cell = context.venue.read_state().get_seats().get(&normalize_id(&seat)).copied();
         cell.ok_or_else(|| HttpError::for_invalid_input(format!("seat {seat:?} is not in the seat map")))
     };
+    let find_channel = |seat: &String| context.venue.read_state().get_seat_channels().get(&normalize_id(seat)).copied();
+    let ticket_channel = seat.as_ref().and_then(find_channel);
     let ticket_cell = seat.map(find_cell).transpose()?;
     let mut claims = Claims::new(claimed_scope, Duration::from_secs(lifetime_s));
     claims.group_id = (scope == TokenScope::Phone).then(|| get_phone_group_id(caller.id));
@@ -88,7 +90,7 @@ pub async fn issue_token(
         committer.commit_command(Command::RecordToken { token, signer }).await?;
     }
     let token = Token::issue(claims, &context.secrets.token_key).as_str().to_owned();
-    Ok(Json(IssuedToken { token, token_id, expires_at_unix_s, ticket_cell }))
+    Ok(Json(IssuedToken { token, token_id, expires_at_unix_s, ticket_cell, ticket_channel }))
 }
 
 pub async fn get_renewal(State(context): ContextState) -> Json<TokenRenewal> {

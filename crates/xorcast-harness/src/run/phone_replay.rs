@@ -65,6 +65,7 @@ pub struct PhoneReplay {
     options: PhoneOptions,
     config_path: PathBuf,
     link: Option<Arc<Link>>,
+    channel: Option<xorcast_proto::ChannelId>,
     is_present: bool,
     is_crashed: bool,
     is_malicious: bool,
@@ -81,6 +82,7 @@ impl PhoneReplay {
         Self {
             config_path: context.launcher.config_path.clone(),
             link: None,
+            channel: context.workload.phones[phone_index].channel,
             context,
             observations,
             phone_index,
@@ -167,7 +169,14 @@ impl PhoneReplay {
             Ok(process) => self.process = Some(process),
             Err(error) => self.record_exit(error)?,
         }
+        self.report_channel();
         Ok(())
+    }
+
+    fn report_channel(&self) {
+        if self.channel.is_some() && self.context.workload.phones[self.phone_index].reports_channel {
+            self.send_command(Command::SetChannel { channel: self.channel });
+        }
     }
 
     async fn replay_event(&mut self, tag: RequestTag, kind: EventKind, time_s: f64) -> Result<()> {
@@ -223,6 +232,8 @@ impl PhoneReplay {
                 self.is_present = true;
                 if let Some(link) = self.link.as_ref().filter(|_| channel.is_some()) {
                     link.set_channel(channel);
+                    self.channel = channel;
+                    self.report_channel();
                 }
             }
             EventKind::PhoneRestart { .. } => self.is_crashed = false,
@@ -419,7 +430,8 @@ impl PhoneReplay {
                 let replicas = self.context.launcher.setup.config.list_phone_replicas(xorcast_proto::CellId(0));
                 // A replica that is short of files disconnects idle phones.
                 let was_connected = observations.is_connected || replica_count == replicas.count();
-                observations.is_connected = has_radio && was_connected;
+                let lacks_radios = self.context.workload.scenario.bus_mbit_s == 0.0;
+                observations.is_connected = (has_radio || lacks_radios) && was_connected;
             }
             Event::FillProgress { stored_bytes, is_complete, .. } => {
                 (observations.stored_bytes, observations.is_filled) = (stored_bytes, is_complete);

@@ -15,6 +15,7 @@ use crate::{PhoneOptions, RadioBackEnd};
 impl RadioBackEnd {
     fn is_affected(self, previous: &Credentials, next: &Credentials) -> bool {
         match self {
+            _ if (next.cluster.venue.bus_mbit_s == 0.0) != (previous.cluster.venue.bus_mbit_s == 0.0) => true,
             Self::Multicast { .. } => next.cluster.venue.bus_mbit_s != previous.cluster.venue.bus_mbit_s,
             _ => {
                 (&next.cluster.radios, &next.cluster.trust, &next.token)
@@ -29,6 +30,7 @@ impl Driver {
         let Credentials { cluster, token, .. } = &*self.get_credentials();
         Ok(match options.radio {
             RadioBackEnd::None => None,
+            _ if cluster.venue.bus_mbit_s == 0.0 => None,
             RadioBackEnd::Bus => {
                 let connector = Connector::for_radio(cluster, token.clone()).map_err(io::Error::other)?;
                 Some(Radio::connect_with(

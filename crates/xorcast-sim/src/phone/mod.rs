@@ -113,7 +113,7 @@ impl PhoneNode {
     }
 
     fn attach_radio(&mut self, now: Timestamp, station: Station, bus: &mut Bus, runtime: &mut Runtime) {
-        if self.process.is_some() && self.radio_cell.is_some() {
+        if self.process.is_some() && self.radio_cell.is_some() && runtime.context.parameters.bus_mbit_s > 0.0 {
             bus.attach_phone(self.id, station);
             self.frame_loss.inspect(|&loss| bus.set_phone_loss(self.id, loss));
             self.handle_radio_event(now, RadioEvent::Cell(self.radio_cell), runtime);

@@ -201,7 +201,9 @@ impl<'a> VenueState<'a> {
                 (state.is_crashed, state.is_paused) = (matches!(kind, PhoneCrash { .. }), false)
             }
             PhonePause { .. } | PhoneResume { .. } => state.is_paused = matches!(kind, PhonePause { .. }),
-            Move { cell, .. } => self.move_times.extend(state.cell.replace(cell).map(|_| time_s)),
+            Move { cell, .. } => {
+                self.move_times.extend(state.cell.replace(cell).filter(|&previous| previous != cell).map(|_| time_s))
+            }
             PhoneMalicious { .. } => {
                 self.malicious_count += usize::from(!std::mem::replace(&mut state.is_malicious, true))
             }

@@ -10,11 +10,11 @@ use super::requests::RequestSummary;
 use super::{Findings, Promise};
 use crate::{EventKind, Outcome, Workload};
 
-/// In any interval, a link carries at most its rate times the duration plus this.
-const MAX_BURST_S: f64 = 0.25;
+/// In any interval, a link or a channel carries at most its rate times the duration plus this.
+pub(super) const MAX_BURST_S: f64 = 0.25;
 
-/// A request can report bytes that arrived since its phone's first event for the clip.
-pub(super) fn check_link_rates(workload: &Workload, summaries: &[RequestSummary], findings: &mut Findings) {
+/// Returns the time of each phone's first event for each clip. A request can report bytes that arrived since then.
+pub(super) fn list_first_times(workload: &Workload) -> FxHashMap<(usize, usize), f64> {
     let mut first_times = FxHashMap::default();
     for event in &workload.events {
         if let EventKind::Request { phone, clip }
@@ -24,6 +24,11 @@ pub(super) fn check_link_rates(workload: &Workload, summaries: &[RequestSummary]
             first_times.entry((phone, clip)).or_insert(event.time_s);
         }
     }
+    first_times
+}
+
+pub(super) fn check_link_rates(workload: &Workload, summaries: &[RequestSummary], findings: &mut Findings) {
+    let first_times = list_first_times(workload);
     for &RequestSummary { record, phone, clip, .. } in summaries {
         let Some((mbit_s, finish_s)) = workload.phones[phone].link_mbit_s.zip(record.finished_at_s) else { continue };
         let (duration_s, byte_count) = (finish_s - first_times[&(phone, clip)], record.get_source_bytes().origin);

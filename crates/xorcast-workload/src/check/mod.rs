@@ -1,5 +1,6 @@
 //! The promise checker. It reads only the workload and the result files, never the state of the system under test.
 
+mod channels;
 mod envelope;
 mod links;
 mod opt_outs;
@@ -191,6 +192,7 @@ pub(crate) fn check_records(workload: &Workload, directory: &Path) -> Result<(Fi
     let mut figures = Figures::from_summaries(workload, &summaries);
     traffic::check_traffic(workload, directory, &replay, &mut figures, &mut findings)?;
     links::check_link_rates(workload, &summaries, &mut findings);
+    channels::check_channel_rates(workload, &summaries, &mut findings);
     figures.set_seek_waits(playback::check_seeks(directory, &requests, &mut findings)?);
     placement::check_placement(&workload.phone_labels, directory, &mut findings)?;
     Ok((figures, findings.0))

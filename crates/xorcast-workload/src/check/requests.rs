@@ -149,6 +149,7 @@ pub(super) fn check_requests<'a>(
     let summaries: Vec<_> = workload.list_requests().zip(records).enumerate().map(summarize).collect();
     if !late_requests.is_empty() {
         let history = ExcessHistory::new(workload);
+        let overloads = workload.has_channels().then(|| super::channels::ChannelOverloads::new(workload, &summaries));
         let (verdict, mut excesses) = (&mut findings.0[Deadline as usize], Vec::new());
         for late @ &RequestSummary { start_s, due_s, phone, record, .. } in
             late_requests.iter().map(|&index| &summaries[index])
@@ -168,7 +169,11 @@ pub(super) fn check_requests<'a>(
             });
             verdict.slow_link_count += u64::from(link_excess.is_some());
             let describe = |(loss_s, _)| format!("at {loss_s:.1} s, a phone whose link is too slow loses its radio");
-            excesses.push(history.describe_excess(start_s, due_s, &cells[phone]).or(link_excess.map(describe)));
+            let overload =
+                overloads.as_ref().and_then(|overloads| overloads.describe_overload(late, radio_loss.is_some()));
+            excesses.push(
+                history.describe_excess(start_s, due_s, &cells[phone]).or(link_excess.map(describe)).or(overload),
+            );
         }
         verdict.envelope_excess = excesses.into_iter().reduce(|first, other| other.and(first)).flatten();
     }

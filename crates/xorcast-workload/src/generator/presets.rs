@@ -47,6 +47,8 @@ pub enum Preset {
     RandomCrowds,
     /// Like random, with suspended apps, unequal links and two origins
     RandomLinks,
+    /// Like random, on shared Wi-Fi channels with roaming, two origins, and in most seeds no radio
+    RandomChannels,
 }
 
 impl GeneratorOptions {
@@ -217,6 +219,7 @@ impl GeneratorOptions {
                 Self::draw_fault_schedule(self.seed, preset == Preset::Random).draw_stalls()
             }
             Preset::RandomLinks => self.apply_preset(Preset::Random).draw_links(),
+            Preset::RandomChannels => self.apply_preset(Preset::Random).draw_channels(),
             Preset::RandomPauses => Self::draw_pause_schedule(self.seed).draw_stalls(),
             Preset::RandomUnplaced => Self::draw_unplaced_venue(self.seed).draw_stalls(),
             Preset::RandomCombinations => Self::draw_combination(self.seed).draw_stalls(),

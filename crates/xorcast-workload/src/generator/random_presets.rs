@@ -129,6 +129,26 @@ impl GeneratorOptions {
         }
     }
 
+    /// Adds channels, from a separate random stream. They hold parts of a cell, or the phones of several cells.
+    pub(super) fn draw_channels(self) -> Self {
+        let rng = &mut Rng::with_seed(!self.seed).fork().fork().fork().fork();
+        let channel_mbit_s = choose_value(rng, &[15.0, 30.0, 100.0]);
+        Self {
+            bus_mbit_s: choose_value(rng, &[0.0, 0.0, self.bus_mbit_s]),
+            origin_mbit_s: choose_value(rng, &[None, Some(100.0), Some(1000.0)]),
+            low_rendition_ratio: choose_value(rng, &[0.0, 0.125]),
+            origin_count: Some(2),
+            channel_size: choose_value(rng, &[40, 110, 400]),
+            channel_mbit_s,
+            cellular_share: choose_value(rng, &[0.0, 0.1]),
+            unknown_channel_share: choose_value(rng, &[0.0, 0.0, 0.0, 0.05]),
+            roaming_share: choose_value(rng, &[0.0, 0.1, 0.3]),
+            contended_share: choose_value(rng, &[0.0, 0.0, 0.0, 0.3]),
+            contended_mbit_s: channel_mbit_s / 2.0,
+            ..self
+        }
+    }
+
     /// Completes a venue of the families with explicit cell sizes.
     fn draw_phones_and_faults(self, cell_sizes: Vec<u32>, clip_size_ranges: &[(f64, f64)], rng: &mut Rng) -> Self {
         let (min_clip_mb, max_clip_mb) = choose_value(rng, clip_size_ranges);

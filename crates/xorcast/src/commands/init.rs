@@ -25,7 +25,7 @@ pub struct Arguments {
     #[arg(long, value_name = "HOSTS", value_delimiter = ',', default_value = "127.0.0.1,127.0.0.1")]
     origins: Vec<String>,
     /// Host of each simulated radio. The cells are divided evenly among them
-    /// [default: 127.0.0.1 if the coordinators are on loopback, and otherwise none].
+    /// [default: 127.0.0.1 if the venue has a radio and the coordinators are on loopback, and otherwise none].
     #[arg(long, value_name = "HOSTS", value_delimiter = ',')]
     radios: Vec<String>,
     /// Each host's nodes take consecutive ports from this one.
@@ -37,6 +37,12 @@ pub struct Arguments {
     /// Ticketed phones in a typical cell.
     #[arg(long, default_value_t = 1000)]
     phones_per_cell: u32,
+    /// Rate of each cell's broadcast radio; 0 for a venue that has only Wi-Fi.
+    #[arg(long, default_value_t = VenueParameters::reference(1).bus_mbit_s)]
+    bus_mbit_s: f64,
+    /// Goodput of each Wi-Fi channel; 0 ignores channels.
+    #[arg(long, default_value_t = 0.0)]
+    channel_mbit_s: f64,
     /// Size of a typical clip. It sets the piece size, which cannot change once clips are published.
     #[arg(long, default_value_t = 150_000_000, value_parser = clap::value_parser!(u64).range(1..=MAX_TYPICAL_CLIP_BYTES))]
     typical_clip_bytes: u64,
@@ -45,6 +51,8 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let venue = VenueParameters {
         cell_count: arguments.cells,
+        bus_mbit_s: arguments.bus_mbit_s,
+        channel_mbit_s: arguments.channel_mbit_s,
         phones_per_cell: arguments.phones_per_cell,
         tolerated_cell_outages: (arguments.cells / 20).max(1),
         geometry: Geometry::for_clip_size(arguments.typical_clip_bytes),
@@ -77,7 +85,10 @@ fn build_topology(arguments: &Arguments) -> anyhow::Result<Topology> {
         topology.add_origin(|| allocate_address(host))?;
     }
     let mut radio_hosts = arguments.radios.clone();
-    if radio_hosts.is_empty() && topology.coordinators.iter().all(|node| node.phone_address.is_loopback()) {
+    if radio_hosts.is_empty()
+        && arguments.bus_mbit_s > 0.0
+        && topology.coordinators.iter().all(|node| node.phone_address.is_loopback())
+    {
         radio_hosts.push("127.0.0.1".to_owned());
     }
     let get_first_cell = |index: usize| (index as u64 * u64::from(arguments.cells) / radio_hosts.len() as u64) as u32;

@@ -20,18 +20,26 @@ pub struct Arguments {
 enum Action {
     /// Replace the seat map.
     Import {
-        /// A CSV file with the columns `seat` and `cell`.
+        /// A CSV file with the columns `seat` and `cell`, and optionally `channel`.
         file: PathBuf,
     },
-    /// Print every seat and its cell.
+    /// Print every seat with its cell, and its channel if the map has channels.
     List,
 }
 
 pub fn run(Arguments { action, api }: Arguments) -> anyhow::Result<()> {
     let Action::Import { file } = action else {
-        let seats = api.call_api(async |client| client.list_seats().await)?;
+        let (seats, channels) =
+            api.call_api(async |client| tokio::try_join!(client.list_seats(), client.list_seat_channels()))?;
         let rows = seats.iter().map(|(seat, cell)| [seat.clone(), cell.to_string()]);
-        return api.print_result(&seats, |_| format_table(["SEAT", "CELL"], rows));
+        let add_channel = |[seat, cell]: [String; 2]| {
+            let channel = channels.get(&seat).map(ToString::to_string).unwrap_or_default();
+            [seat, cell, channel]
+        };
+        return api.print_result(&seats, |_| match channels.is_empty() {
+            true => format_table(["SEAT", "CELL"], rows),
+            false => format_table(["SEAT", "CELL", "CHANNEL"], rows.map(add_channel)),
+        });
     };
     let mut csv_bytes = Vec::new();
     std::fs::File::open(&file)

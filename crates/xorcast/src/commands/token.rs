@@ -148,5 +148,6 @@ fn format_tokens(tokens: &[StaffToken]) -> String {
 fn describe_token(issued: &IssuedToken) -> String {
     let expiry = format_time(issued.expires_at_unix_s);
     let cell = issued.ticket_cell.map(|cell| format!(" The seat is in cell {cell}.")).unwrap_or_default();
-    format!("Token {} expires at {expiry}.{cell}", issued.token_id)
+    let channel = issued.ticket_channel.map(|channel| format!(" Its channel is {channel}.")).unwrap_or_default();
+    format!("Token {} expires at {expiry}.{cell}{channel}", issued.token_id)
 }

@@ -26,6 +26,7 @@ pub fn convert_state(mut state: version4::State) -> VenueState {
         first_live_content: transcode_value(state.first_live_content),
         is_peering_enabled: transcode_value(state.is_peering_enabled),
         seats: transcode_value(state.seats),
+        seat_channels: Default::default(),
         revoked_token_ids: transcode_value(state.revoked_token_ids),
         catalog: transcode_value(state.catalog),
         allocation: transcode_value(state.allocation),

@@ -103,6 +103,15 @@ async fn build_live_view(context: Arc<Context>, query: PageQuery) -> VenueView {
         let state = context.venue.read_state();
         (state.list_cell_totals(parameters.cell_count), describe_clips(&state))
     };
+    let describe_channel = |status: xorcast_api::ChannelStatus| xorcast_dashboard::ChannelView {
+        channel: status.channel.0,
+        configured_mbit_s: status.configured_mbit_s,
+        measured_mbit_s: status.measured_mbit_s,
+        booked_mbit_s: status.booked_mbit_s,
+        open_request_count: status.open_request_count as u64,
+        refused_count: status.refused_count,
+    };
+    let channels = context.venue.read_state().list_channels(xorcast_net::get_timestamp(), parameters);
     let observations = monitor.observations.lock();
     let cells = describe_cells(cell_totals, &status, parameters.bus_mbit_s > 0.0, &observations);
     let intervals = observations.history.list_intervals();
@@ -125,7 +134,7 @@ async fn build_live_view(context: Arc<Context>, query: PageQuery) -> VenueView {
         exact_startups_s: None,
         cells,
         clips,
-        channels: None,
+        channels: (parameters.channel_mbit_s > 0.0).then(|| channels.into_iter().map(describe_channel).collect()),
         cell_query: query.cell,
         channel_query: query.channel,
         intervals,
