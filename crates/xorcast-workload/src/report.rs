@@ -65,9 +65,10 @@ impl Report {
         self.verdicts.iter().find_map(|verdict| verdict.envelope_excess.as_deref())
     }
 
-    /// Returns whether each late request lost its radio, on a link that could not carry the remainder.
+    /// Returns whether each late request lost its radio on a link that could not carry the remainder, or had a full channel.
     pub fn are_late_requests_on_slow_links(&self) -> bool {
-        self.count_violations(Promise::Deadline) == self.verdicts[Promise::Deadline as usize].slow_link_count
+        let verdict = &self.verdicts[Promise::Deadline as usize];
+        self.count_violations(Promise::Deadline) == verdict.slow_link_count + verdict.full_channel_count
     }
 
     pub fn count_violations(&self, promise: Promise) -> u64 {
@@ -181,6 +182,9 @@ impl fmt::Display for Report {
                     formatter,
                     "\n     {count} of them lost their radio, on a link that could not carry the remainder"
                 )?;
+            }
+            if let count @ 1.. = verdict.full_channel_count {
+                write!(formatter, "\n     {count} of them had a channel that roaming or other traffic had overloaded")?;
             }
             if let Some(excess) = &verdict.envelope_excess {
                 write!(formatter, "\n     outside the envelope: {excess}")?;

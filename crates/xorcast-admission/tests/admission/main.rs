@@ -1,6 +1,7 @@
 //! Computed examples and properties of the admission model.
 
 mod arrivals;
+mod channel_ledger;
 mod feasibility;
 mod fixtures;
 mod forecast;

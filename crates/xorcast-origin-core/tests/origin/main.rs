@@ -1,5 +1,6 @@
 //! The state machine in virtual time.
 
+mod channels;
 mod cluster;
 mod failover;
 mod fixture;

@@ -81,6 +81,9 @@ pub struct Verdict {
     /// The late requests that lost their radio, and whose link could not carry the remainder.
     #[serde(default)]
     pub slow_link_count: u64,
+    /// The further late requests whose channel no order of service could have saved, after roaming or other traffic.
+    #[serde(default)]
+    pub full_channel_count: u64,
 }
 
 impl Verdict {
@@ -135,6 +138,7 @@ impl Findings {
                     violations: Vec::new(),
                     envelope_excess: None,
                     slow_link_count: 0,
+                    full_channel_count: 0,
                 })
                 .into(),
         )

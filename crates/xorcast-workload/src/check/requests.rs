@@ -171,6 +171,7 @@ pub(super) fn check_requests<'a>(
             let describe = |(loss_s, _)| format!("at {loss_s:.1} s, a phone whose link is too slow loses its radio");
             let overload =
                 overloads.as_ref().and_then(|overloads| overloads.describe_overload(late, radio_loss.is_some()));
+            verdict.full_channel_count += u64::from(overload.is_some() && link_excess.is_none());
             excesses.push(
                 history.describe_excess(start_s, due_s, &cells[phone]).or(link_excess.map(describe)).or(overload),
             );

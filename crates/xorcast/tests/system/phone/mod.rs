@@ -2,6 +2,7 @@
 
 mod app_api;
 mod cache_faults;
+mod channels;
 mod current_version;
 #[cfg(target_os = "linux")]
 mod damaged_copies;

@@ -1,0 +1,37 @@
+//! The order and the pace of a Wi-Fi channel's transfers.
+
+use xorcast_origin_core::*;
+use xorcast_proto::*;
+
+use crate::fixture::*;
+
+#[test]
+fn channel_is_served_at_its_rate_in_deadline_order_and_delays_no_other_phone() {
+    let config = create_config(0, 1);
+    let config = OriginConfig { channel_bytes_per_second: Some(100_000.0), connection_window_bytes: None, ..config };
+    let (mut origin, mut outputs, key) = (start_origin(START, config), Vec::new(), COORDINATOR_KEY.verifying_key());
+    let channel = Some(ChannelId(7));
+    let grant = COORDINATOR_KEY.sign(FillGrant { phone: PhoneId(0), byte_count: 100_000, expires_at: get_time(9000) });
+    let fill = verify_fill(&key, PhoneId(0), &grant).unwrap().with_channel(channel);
+    origin.handle_fill(START, ConnectionId(0), fill, 100_000, 200, &mut outputs);
+    // Each transfer takes the channel 1 s.
+    for (phone, deadline_ms, channel) in [(1, 9000, channel), (2, 5000, channel), (3, 7000, None), (4, 9500, None)] {
+        let authorization = Box::new(sign_grant(create_grant(phone, 100, Priority::Rescue, get_time(deadline_ms))));
+        let request = OriginRequest::Fetch { id: 1, authorization, query: query_pieces(0..100), channel };
+        origin.handle_request(START, ConnectionId(phone), verify_request(&key, PhoneId(phone), request), &mut outputs);
+    }
+    let roaming = OriginRequest::ReportTransfer(TransferReport { channel, ..TransferReport::default() });
+    origin.handle_request(START, ConnectionId(3), verify_request(&key, PhoneId(3), roaming), &mut outputs);
+    let mut finish_times_s = [0.0; 5];
+    while let Some(now) = origin.next_timeout() {
+        origin.handle_timeout(now, &mut outputs);
+        for output in outputs.drain(..) {
+            if let OriginOutput::Send { connection, .. } | OriginOutput::SendFill { connection, .. } = output {
+                finish_times_s[connection.0 as usize] = now.seconds_since(START);
+            }
+        }
+    }
+    for (finish_s, expected_s) in finish_times_s.into_iter().zip([4.0, 3.0, 1.0, 2.0, 0.1]) {
+        assert!((expected_s..expected_s + 0.25).contains(&finish_s), "{finish_times_s:?}");
+    }
+}
