@@ -65,3 +65,18 @@ refusals and no violation.
 A delayed write whose targets nobody has written since still takes effect, as a linearizable operation without a response
 may. A pipelined request, or one that a TLS-terminating proxy holds before it forwards it, can be older than its base
 revision. The manual excludes both.
+
+## A publication through an origin
+
+The independent check paused an origin after a `PUT /v1/publications/ID` had been sent, took the clip down, and resumed the origin: the clip was back. The origin
+reads the catalog once it has the body, and its own connection to a replica is new, so nothing tied the write to the client's. A slow upload had the same effect.
+
+| Option | Result |
+| --- | --- |
+| Read the catalog before the body | Covers a slow upload, but not a paused origin |
+| Also refuse a connection that is over a second old | Leaves a second in which a takedown is undone, and the reproduction needed only milliseconds |
+| Use the revision of the origin's last poll | Exact, but a script that takes a clip down and uploads it within 200 ms would get a conflict |
+| **The same, and a replica answers the poll at the next write** | Exact. The origin is behind by a one-way delay, which a new client's handshake outlasts unless it is much nearer |
+
+The origin sends that revision in a header. Its answer is 409, not 503: a client that repeated the upload by itself would undo the takedown after all.
+The dashboard's form passes through the replica, which counts as a proxy that terminates TLS: its base revision is from the start of the forwarding.

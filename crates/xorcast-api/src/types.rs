@@ -10,6 +10,8 @@ pub const MAX_BODY_BYTES: usize = 64 << 20;
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 /// On the response to a write: `true` if a majority and an archive, or all replicas, have it, and otherwise `false`.
 pub const CONFIRMED_HEADER: &str = "xorcast-confirmed";
+/// On a write that a server makes for its client: an [`OriginPolicy::write_revision`] from before the client sent it.
+pub const BASE_REVISION_HEADER: &str = "xorcast-base-revision";
 
 /// The phase of the match.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -54,6 +56,8 @@ pub enum ErrorCode {
     ShorterReplacement,
     /// See [`crate::Overrides::allows_type_change`].
     TypeChange,
+    /// A write after the one that [`BASE_REVISION_HEADER`] names has changed a target.
+    LaterWrite,
     /// The code of a later release.
     #[serde(other)]
     Unknown,
@@ -162,7 +166,12 @@ pub struct OriginPolicy {
     pub revoked_token_ids: Vec<u64>,
     /// The time of a restore that awaits its confirmation.
     pub unconfirmed_restore_time: Option<Timestamp>,
+    /// Counts the API's writes.
+    pub write_revision: u64,
 }
+
+/// A replica delays its [`OriginPolicy`] by up to this long while the caller knows the latest write.
+pub const POLICY_POLL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(200);
 
 /// Committed placement over all enrolled phones.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use axum::http::{HeaderMap, StatusCode};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Notify, watch};
-use xorcast_api::{ApiClient, OriginPolicy, Phase, REVOKED_TOKENS_PATH};
+use xorcast_api::{ApiClient, OriginPolicy, POLICY_POLL_INTERVAL, Phase, REVOKED_TOKENS_PATH};
 use xorcast_net::{Address, Claims, ClusterConfig, Scope, TokenCache, TokenError, get_timestamp};
 use xorcast_proto::Timestamp;
 
@@ -19,7 +19,6 @@ use crate::http_error::HttpError;
 use crate::lock_mutex;
 use crate::state_file::StateFile;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const ORIGIN_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A replica's answer counts toward the majority for this long after the request.
 pub const POLICY_LIFETIME: Duration = Duration::from_secs(3);
@@ -35,6 +34,8 @@ pub struct AccessControl {
     verified_tokens: TokenCache,
     revocation_signal: Notify,
     unconfirmed_restore_time: watch::Sender<Option<Timestamp>>,
+    /// The latest [`OriginPolicy::write_revision`].
+    pub write_revision: watch::Sender<u64>,
 }
 
 #[derive(Default)]
@@ -76,6 +77,7 @@ impl AccessControl {
             verified_tokens: TokenCache::default(),
             revocation_signal: Notify::new(),
             unconfirmed_restore_time: watch::Sender::new(None),
+            write_revision: watch::Sender::new(0),
         }
     }
 
@@ -141,10 +143,12 @@ impl AccessControl {
 
     /// Polls one replica forever. `api` has only that replica's address.
     pub async fn follow_replica(self: Arc<Self>, replica_index: usize, api: ApiClient) {
+        let mut known_revision = None;
         loop {
-            let requested_at = Instant::now();
-            match api.get_origin_policy().await {
+            let (requested_at, previous_revision) = (Instant::now(), known_revision);
+            match api.get_origin_policy(known_revision).await {
                 Ok(policy) => {
+                    known_revision = Some(policy.write_revision);
                     if self.record_answer(replica_index, requested_at, policy) {
                         self.publish_revocations();
                     }
@@ -155,7 +159,9 @@ impl AccessControl {
                 let access = self.clone();
                 tokio::task::spawn_blocking(move || access.save_revocations());
             }
-            tokio::time::sleep(POLL_INTERVAL).await;
+            if known_revision == previous_revision {
+                tokio::time::sleep(POLICY_POLL_INTERVAL.saturating_sub(requested_at.elapsed())).await;
+            }
         }
     }
 
@@ -182,7 +188,7 @@ impl AccessControl {
     /// Sends the revocations to the cluster while that lacks one. A set union needs no order, so it cannot conflict.
     pub async fn return_revocations(self: Arc<Self>, api: ApiClient) {
         loop {
-            tokio::time::sleep(POLL_INTERVAL).await;
+            tokio::time::sleep(POLICY_POLL_INTERVAL).await;
             let has_unrecorded_id = {
                 let policy = lock_mutex(&self.policy);
                 policy.phase.is_some() && policy.revoked_token_ids.len() > policy.recorded_count
@@ -211,6 +217,8 @@ impl AccessControl {
             policy.recorded_count = answer.revoked_token_ids.len();
             policy.phase = Some(answer.phase);
             self.unconfirmed_restore_time.send_replace(answer.unconfirmed_restore_time);
+            let set_revision = |revision: &mut u64| std::mem::replace(revision, answer.write_revision) != *revision;
+            self.write_revision.send_if_modified(set_revision);
         }
         policy.add_revocations(answer.revoked_token_ids)
     }

@@ -1,4 +1,7 @@
 //! A publication in one request. The origin runs the editor's steps on the body, with the caller's token.
+//!
+//! The write's base revision is from before the caller connected, so that it overrides no later write however long the
+//! upload takes (journal/delayed-writes.md). The response closes the connection, because that revision precedes it.
 
 use std::cell::RefCell;
 use std::io;
@@ -7,13 +10,14 @@ use std::sync::Arc;
 use axum::Json;
 use axum::body::{Body, HttpBody};
 use axum::extract::rejection::QueryRejection;
-use axum::extract::{Path, Query, State};
+use axum::extract::{ConnectInfo, Path, Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::IntoResponse;
 use futures_util::TryStreamExt;
 use tokio::sync::{Semaphore, oneshot};
-use xorcast_api::{ApiError, ErrorCode, UploadQuery, UploadResult};
+use xorcast_api::{ApiError, CONFIRMED_HEADER, ErrorCode, UploadQuery, UploadResult};
 use xorcast_editor::{Draft, DraftError, Editor, EditorError, LocalCopies, PublicationEvent, parse_clock_duration};
-use xorcast_net::{Token, spawn_detached_thread};
+use xorcast_net::{HttpsEndpoint, Token, spawn_detached_thread};
 use xorcast_proto::{MediaType, validate_clip_id};
 use xorcast_validation::ValidationError;
 
@@ -28,11 +32,12 @@ static RUNNING_PUBLICATIONS: Semaphore = Semaphore::const_new(2);
 
 pub async fn publish_body(
     State(context): State<Arc<Context>>,
+    ConnectInfo(client): ConnectInfo<HttpsEndpoint>,
     Path(clip_id): Path<String>,
     query: Result<Query<UploadQuery>, QueryRejection>,
     headers: HeaderMap,
     body: Body,
-) -> Result<Json<UploadResult>, HttpError> {
+) -> Result<impl IntoResponse, HttpError> {
     check_editor(State(context.clone()), headers.clone()).await?;
     let Query(query) = query.map_err(|error| HttpError::new(error.status(), error.body_text()))?;
     let draft = build_draft(clip_id, &query)?;
@@ -43,6 +48,8 @@ pub async fn publish_body(
     }
     let token = Token::from(get_header(header::AUTHORIZATION).split_once(' ').unwrap_or_default().1);
     let mut editor = Editor::new(&context.latest_config.borrow(), &token).map_err(create_unavailable_error)?;
+    editor.api = editor.api.with_base_revision(client.prior_revision);
+    let api = editor.api.clone();
     editor.generates_files = !query.no_generate;
     let editor = if query.allow_single_copy { editor.allow_single_copy() } else { editor };
 
@@ -70,7 +77,10 @@ pub async fn publish_body(
         _ = sender.send(result);
     };
     spawn_detached_thread("publication", run_publication).map_err(create_unavailable_error)?;
-    receiver.await.map_err(create_unavailable_error)?.map(Json)
+    let result = receiver.await.map_err(create_unavailable_error)?;
+    let confirmation =
+        result.is_ok().then(|| [(CONFIRMED_HEADER, api.get_confirmation_warning().is_none().to_string())]);
+    Ok(([(header::CONNECTION, "close")], confirmation, result.map(Json)))
 }
 
 fn build_draft(clip_id: String, query: &UploadQuery) -> Result<Draft, HttpError> {

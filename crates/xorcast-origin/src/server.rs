@@ -145,8 +145,9 @@ impl OriginServer {
         tasks.spawn(prepare_clips(context.clone()));
         tasks.spawn(fetch::serve_fetches(context.clone(), fetch_listener, acceptor));
         let ((http_shutdown, shutdown_signal), mut http_task) = (oneshot::channel(), JoinSet::new());
+        let http_listener = http_listener.with_revisions(context.access.write_revision.subscribe());
         let router = http::build_router(context, &secrets.token);
-        http_task.spawn(serve_http(http_listener, router, drop, async { _ = shutdown_signal.await }));
+        http_task.spawn(serve_http(http_listener, router, std::convert::identity, async { _ = shutdown_signal.await }));
         Ok(Self { latest_config, tasks, http_task, http_shutdown })
     }
 

@@ -45,8 +45,9 @@ impl ApiClient {
         Ok(send_once(request.timeout(timeout)).await?.json().await?)
     }
 
-    pub async fn get_origin_policy(&self) -> Result<OriginPolicy, ApiError> {
-        self.get_json("/v1/origin-policy").await
+    pub async fn get_origin_policy(&self, known_revision: Option<u64>) -> Result<OriginPolicy, ApiError> {
+        let query = known_revision.map(|revision| format!("?known_revision={revision}")).unwrap_or_default();
+        self.get_json(&format!("/v1/origin-policy{query}")).await
     }
 
     pub async fn send_origin_revocations(&self, token_ids: &[u64]) -> Result<(), ApiError> {

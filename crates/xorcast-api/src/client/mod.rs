@@ -6,8 +6,8 @@
 
 mod endpoints;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
@@ -75,6 +75,7 @@ pub struct ApiClient {
     preferred_index: Arc<AtomicUsize>,
     probe_timeout_s: Arc<AtomicU64>,
     has_unconfirmed_write: Arc<AtomicBool>,
+    base_revision: Arc<Mutex<Option<u64>>>,
     retry_timeout: Duration,
     wait_timeout: Duration,
     allows_single_copy: bool,
@@ -92,6 +93,7 @@ impl ApiClient {
             preferred_index: Arc::default(),
             probe_timeout_s: Arc::new(MIN_PROBE_TIMEOUT.as_secs().into()),
             has_unconfirmed_write: Arc::default(),
+            base_revision: Arc::default(),
             retry_timeout: DEFAULT_RETRY_TIMEOUT,
             wait_timeout: DEFAULT_WAIT_TIMEOUT,
             allows_single_copy: false,
@@ -125,6 +127,15 @@ impl ApiClient {
         Self { overrides, ..self }
     }
 
+    /// Until a write has succeeded, each fails with [`crate::ErrorCode::LaterWrite`] if one after `revision` has named its target.
+    pub fn with_base_revision(self, revision: u64) -> Self {
+        Self { base_revision: Arc::new(Some(revision).into()), ..self }
+    }
+
+    fn lock_base_revision(&self) -> MutexGuard<'_, Option<u64>> {
+        self.base_revision.lock().expect("no holder of base_revision panics")
+    }
+
     /// Returns a warning if a write of this client, or of a clone, was answered as unconfirmed.
     pub fn get_confirmation_warning(&self) -> Option<&'static str> {
         self.has_unconfirmed_write.load(Ordering::Relaxed).then_some(UNCONFIRMED_WARNING)
@@ -150,9 +161,14 @@ impl ApiClient {
         add_body: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Response, ApiError> {
         let (start_time, key) = (Instant::now(), hex::encode(xorcast_net::generate_random_bytes::<16>()));
+        let base_revision = *self.lock_base_revision();
+        let add_revision = |request: RequestBuilder| match base_revision {
+            Some(revision) => request.header(crate::BASE_REVISION_HEADER, revision),
+            None => request,
+        };
         let add_body = |request: RequestBuilder| match method.is_safe() {
             true => add_body(request),
-            false => add_body(request)
+            false => add_revision(add_body(request))
                 .header(IDEMPOTENCY_KEY_HEADER, &key)
                 .header(crate::SINGLE_COPY_HEADER, self.allows_single_copy.to_string())
                 .header(crate::ALLOW_SHORTER_HEADER, self.overrides.allows_shorter.to_string())
@@ -164,7 +180,10 @@ impl ApiClient {
                     (self.report_wait)(&message);
                     tokio::time::sleep(WAIT_INTERVAL).await;
                 }
-                result => return result,
+                result => {
+                    self.lock_base_revision().take_if(|_| result.is_ok() && !method.is_safe());
+                    return result;
+                }
             }
         }
     }

@@ -2,17 +2,17 @@
 //!
 //! A replica cannot know for how long a request has waited in a socket or in the network. It does know that the client
 //! sent the request after it connected, and after the connection's previous response. The write revision of that time
-//! is the base revision of the request.
+//! is the base revision of the request. An origin that publishes for a client states the client's in a header.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use axum::extract::{ConnectInfo, FromRequestParts, Request, State};
 use axum::http::request::Parts;
+use axum::http::{HeaderValue, StatusCode};
 use axum::middleware::Next;
-use xorcast_api::BatchPart;
-use xorcast_control::{Command, Response, WriteConditions, validate_command};
+use xorcast_api::{BASE_REVISION_HEADER, BatchPart, ErrorCode};
+use xorcast_control::{Command, CommandError, Response, WriteConditions, validate_command};
 use xorcast_net::{HttpsEndpoint, get_timestamp};
 
 use super::audit::{AuditEntry, describe_command};
@@ -48,6 +48,8 @@ pub async fn advance_base_revision(
 pub struct Committer {
     context: Arc<Context>,
     base_revision: u64,
+    /// From [`BASE_REVISION_HEADER`]. No other replica can succeed where a write conflicts with it.
+    has_stated_revision: bool,
     /// A handler adds what it has checked beyond the token and the configuration.
     pub conditions: WriteConditions,
     pub audit_entry: AuditEntry,
@@ -55,18 +57,26 @@ pub struct Committer {
 }
 
 impl FromRequestParts<Arc<Context>> for Committer {
-    type Rejection = Infallible;
+    type Rejection = HttpError;
 
-    async fn from_request_parts(parts: &mut Parts, context: &Arc<Context>) -> Result<Self, Infallible> {
+    async fn from_request_parts(parts: &mut Parts, context: &Arc<Context>) -> Result<Self, HttpError> {
         let ConnectInfo(BaseRevision { revision }) =
             parts.extensions.get().expect("serve_api adds the connection's info");
         let audit_entry = parts.extensions.get().cloned().expect("check_access audits every write");
         let body: ReceivedBody = parts.extensions.get().cloned().expect("check_access reads every write's body");
         let conditions = parts.extensions.get().cloned().expect("a route that commits is linearizable");
         let conditions = WriteConditions { write_id: body.write_id, ..conditions };
+        let parse_revision = |value: &HeaderValue| {
+            let revision = value.to_str().ok().and_then(|text| text.parse::<u64>().ok());
+            revision.ok_or_else(|| {
+                HttpError::for_invalid_input(format!("{BASE_REVISION_HEADER} is {value:?}; expected an integer"))
+            })
+        };
+        let stated_revision = parts.headers.get(BASE_REVISION_HEADER).map(parse_revision).transpose()?;
         let committer = Self {
             context: context.clone(),
-            base_revision: revision.load(Ordering::Relaxed),
+            base_revision: revision.load(Ordering::Relaxed).min(stated_revision.unwrap_or(u64::MAX)),
+            has_stated_revision: stated_revision.is_some(),
             conditions,
             audit_entry,
             _body: body,
@@ -86,7 +96,17 @@ impl Committer {
 
     /// Fails like the commit of `command` would, if a later write has superseded it.
     pub fn check_conflicts(&self, command: &Command) -> Result<(), HttpError> {
-        Ok(self.context.venue.read_state().check_write_conflicts(command, self.base_revision)?)
+        let result = self.context.venue.read_state().check_write_conflicts(command, self.base_revision);
+        result.map_err(|error| self.convert_error(error))
+    }
+
+    fn convert_error(&self, error: CommandError) -> HttpError {
+        match error {
+            CommandError::WriteConflict(_) if self.has_stated_revision => {
+                HttpError::new(StatusCode::CONFLICT, error).with_code(ErrorCode::LaterWrite)
+            }
+            _ => error.into(),
+        }
     }
 
     pub async fn commit_command(&self, command: Command) -> Result<Response, HttpError> {
@@ -123,7 +143,7 @@ impl Committer {
             return Ok(result?);
         }
         match wait_for_commit(self.context.proposer.commit_command(&command)).await? {
-            Response::Rejected(error) => Err(error.into()),
+            Response::Rejected(error) => Err(self.convert_error(error)),
             response => Ok(response),
         }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use axum::Json;
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use axum::http::HeaderMap;
 use futures_util::FutureExt;
 use xorcast_api::{OriginPolicy, Phase, PhonePlacement, PlacementProgress, ReplicaStatus, Status};
@@ -139,14 +139,23 @@ pub async fn get_phone_placement(
     Ok(Json(context.venue.read_state().get_phone_placement(phone).ok_or(CommandError::NotEnrolled(phone))?))
 }
 
-pub async fn get_origin_policy(State(context): ContextState) -> Json<OriginPolicy> {
+#[derive(serde::Deserialize)]
+pub struct PolicyQuery {
+    known_revision: Option<u64>,
+}
+
+pub async fn get_origin_policy(State(context): ContextState, Query(query): Query<PolicyQuery>) -> Json<OriginPolicy> {
+    let mut revisions = context.venue.write_revision.subscribe();
+    let next_write = revisions.wait_for(|&revision| Some(revision) != query.known_revision).map(drop);
+    _ = tokio::time::timeout(xorcast_api::POLICY_POLL_INTERVAL, next_write).await;
     let applied_log_index = context.raft.get_status().applied_log_index;
     let state = context.venue.read_state();
     let revoked_token_ids = state.get_revoked_token_ids().iter().copied().collect();
     let unconfirmed_restore_time = state.get_unconfirmed_restore_time();
     // In the phase closed, an origin serves only what a planner has signed.
     let phase = if unconfirmed_restore_time.is_some() { Phase::Closed } else { state.get_phase() };
-    Json(OriginPolicy { applied_log_index, phase, revoked_token_ids, unconfirmed_restore_time })
+    let write_revision = state.get_write_revision();
+    Json(OriginPolicy { applied_log_index, phase, revoked_token_ids, unconfirmed_restore_time, write_revision })
 }
 
 pub async fn vote_on_origin_shares(

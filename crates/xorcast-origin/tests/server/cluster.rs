@@ -74,7 +74,13 @@ impl TestClip {
 }
 
 pub fn create_policy(applied_log_index: u64, phase: Phase) -> Option<OriginPolicy> {
-    Some(OriginPolicy { applied_log_index, phase, revoked_token_ids: Vec::new(), unconfirmed_restore_time: None })
+    Some(OriginPolicy {
+        applied_log_index,
+        phase,
+        revoked_token_ids: Vec::new(),
+        unconfirmed_restore_time: None,
+        write_revision: 0,
+    })
 }
 
 pub async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {

@@ -88,7 +88,6 @@ async fn openapi_document_has_the_handlers_types_and_no_dangling_reference() {
 
 /// See journal/bugs/one-request-publication-undoes-takedown.md.
 #[tokio::test]
-#[should_panic(expected = "the upload has undone the takedown")]
 async fn takedown_during_the_body_of_a_publication_stays_in_effect() {
     let script = r#"
         start_cluster
@@ -107,7 +106,6 @@ async fn takedown_during_the_body_of_a_publication_stays_in_effect() {
 
 /// See journal/bugs/one-request-publication-hides-confirmation.md.
 #[tokio::test]
-#[should_panic(expected = "the response has no header Xorcast-Confirmed")]
 async fn publication_in_one_request_says_whether_it_is_confirmed() {
     let script = r#"
         start_cluster
@@ -115,4 +113,23 @@ async fn publication_in_one_request_says_whether_it_is_confirmed() {
         echo "RESULT $(grep -ci '^xorcast-confirmed: ' headers.txt)"
     "#;
     assert_eq!(list_results(&run_cluster_script(script).await), [1], "the response has no header Xorcast-Confirmed");
+}
+
+#[tokio::test]
+async fn publication_that_waits_at_a_paused_origin_yields_to_a_takedown_and_a_later_one_does_not() {
+    let script = r#"
+        start_cluster
+        upload() { call_api --no-fail -v -T goal.bin ${origin_urls[0]}/v1/publications/goal; }
+        kill -STOP ${origin_pids[0]}
+        upload > response.json 2> curl.log &
+        curl_pid=$!
+        wait_until 'grep "Client hello" curl.log'
+        xorcast clip take-down goal
+        kill -CONT ${origin_pids[0]}
+        wait $curl_pid
+        grep later_write response.json
+        echo "RESULT $(call_api ${replica_urls[0]}/v1/clips)"
+        wait_until 'upload | grep warnings'
+    "#;
+    assert_eq!(list_results(&run_cluster_script(script).await), [json!([])]);
 }
