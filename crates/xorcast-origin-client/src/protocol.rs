@@ -13,7 +13,7 @@ pub const MAX_REQUEST_BYTES: usize = 200_000;
 pub const MAX_RESPONSE_BYTES: usize = 2 << 20;
 /// A fill response is a signature of this length, followed by the pieces.
 pub const FILL_SIGNATURE_BYTES: usize = 64;
-pub const UPLOAD_CHECK_PATH: &str = "/v1/upload-permission";
+pub use xorcast_api::UPLOAD_CHECK_PATH;
 /// Carries a clip's `Playback` as JSON, in an upload and in a download of the whole clip.
 pub const PLAYBACK_HEADER: &str = "xorcast-playback";
 pub const FILL_GRANT_HEADER: &str = "xorcast-fill-grant";

@@ -59,7 +59,8 @@ pub fn find_abandonment_alert(cells: &[CellView]) -> Option<Alert> {
 fn get_refusal_remedy(reason: RefusalReason) -> &'static str {
     match reason {
         RefusalReason::Overloaded => {
-            "Check the worst cells' radios and sharers. Give the most refused clips a low rendition: \
+            "Check the worst cells' radios and sharers, and any full Wi-Fi channels. Give the most refused clips a \
+             low rendition: \
              `xorcast clip update ID --low-rendition FILE`."
         }
         RefusalReason::Closed => "If fans should watch now, run `xorcast phase live`.",
