@@ -95,6 +95,7 @@ impl Dialer {
 
     /// Makes the next connection try the addresses in their configured order, as on a new network.
     pub fn reset_preference(&self) {
+        crate::resolver::SYSTEM_RESOLVER.record_network_change();
         self.lock_state().preference = None;
     }
 

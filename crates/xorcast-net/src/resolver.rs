@@ -37,6 +37,8 @@ pub(crate) struct Resolver {
 struct NameState {
     /// The last successful result, or else the last error.
     result: Option<Result<Vec<IpAddr>, ResolveError>>,
+    /// A lookup has succeeded since the last change of the network.
+    is_current: bool,
     /// The start of the lookup that is in progress.
     lookup_started_at: Option<Instant>,
     /// The address of the last successful connection.
@@ -85,11 +87,16 @@ impl Resolver {
         state
     }
 
-    /// Resolves `host` in the background, so that its addresses are known if the name servers fail later.
+    /// Resolves `host` in the background, once per network, so that its addresses are known if the name servers fail later.
     pub fn prefetch_host(&self, host: &str) {
-        if host.parse::<IpAddr>().is_err() {
+        let is_current = self.lock_names().get(host).is_some_and(|state| state.borrow().is_current);
+        if !is_current && host.parse::<IpAddr>().is_err() {
             self.start_lookup(host);
         }
+    }
+
+    pub fn record_network_change(&self) {
+        self.lock_names().values().for_each(|state| state.send_modify(|state| state.is_current = false));
     }
 
     pub fn record_connection(&self, host: &str, address: IpAddr) {
@@ -107,6 +114,7 @@ fn record_result(state: &watch::Sender<NameState>, host: &str, result: io::Resul
     let result = result.map_err(|cause| ResolveError { host: host.to_owned(), cause: cause.to_string() });
     state.send_modify(|state| {
         state.lookup_started_at = None;
+        state.is_current |= result.is_ok();
         match (result, &state.result) {
             (Err(error), Some(Ok(_))) => tracing::debug!(%error, "using the last known addresses"),
             (result, _) => state.result = Some(result),
@@ -192,6 +200,22 @@ mod tests {
         finish_lookup(&resolver, &results, Err(io::Error::other("no answer"))).await;
         let error = timeout(TEST_TIMEOUT, resolver.resolve_host("name")).await.unwrap().unwrap_err();
         assert_eq!(error.to_string(), "cannot resolve the name name: no answer");
+    }
+
+    #[tokio::test]
+    async fn name_is_prefetched_until_it_has_resolved_on_the_current_network() {
+        let (resolver, results) = create_resolver();
+        let starts_lookup = || {
+            resolver.prefetch_host("name");
+            resolver.lock_names()["name"].borrow().lookup_started_at.is_some()
+        };
+        for result in [Err(io::Error::other("no answer")), Ok(parse_addresses("192.0.2.1"))] {
+            assert!(starts_lookup());
+            finish_lookup(&resolver, &results, result).await;
+        }
+        assert!(!starts_lookup());
+        resolver.record_network_change();
+        assert!(starts_lookup());
     }
 
     #[test]
