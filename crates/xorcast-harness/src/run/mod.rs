@@ -122,6 +122,12 @@ pub struct Run {
     statistics: Statistics,
 }
 
+/// Returns the time at which all hosts of a run end, or `None` on a single host.
+fn get_common_end_s(workload: &Workload, options: &RunOptions) -> Option<f64> {
+    let last_event_s = workload.events.last().map_or(0.0, |event| event.time_s);
+    options.host.as_ref().map(|_| workload.get_last_deadline_s().max(last_event_s) + MULTI_HOST_DRAIN_S)
+}
+
 impl Drop for Run {
     /// Kills all processes at once, so that none logs the loss of another.
     fn drop(&mut self) {
@@ -296,13 +302,7 @@ impl Run {
             tracing::info!("the workload has earlier events, so time 0 is in {:.0} s", -clock.get_time_s());
         }
 
-        let last_deadline_s = workload.get_last_deadline_s();
-        let end_s = match options.host {
-            Some(_) => {
-                last_deadline_s.max(workload.events.last().map_or(0.0, |event| event.time_s)) + MULTI_HOST_DRAIN_S
-            }
-            None => last_deadline_s + DRAIN_TIMEOUT_S,
-        };
+        let end_s = get_common_end_s(workload, options).unwrap_or(workload.get_last_deadline_s() + DRAIN_TIMEOUT_S);
         let total_count =
             workload.list_requests().filter(|(_, phone, _)| self.assignment.phones.contains_key(phone)).count();
         let wait_for_requests = async {
@@ -357,7 +357,9 @@ impl Run {
         let directory = &self.options.output_directory.clone().unwrap_or_else(|| self.cluster.get_directory().into());
         // The acknowledgments are written first, so that the state read afterwards must include all of them.
         let labels = &self.workload.phone_labels;
-        let request_indexes = records::write_client_records(&self.phone_pool, labels, directory)?;
+        // A host that is behind its schedule can have later ones, which the operator's host has not waited for.
+        let ack_end_s = get_common_end_s(&self.workload, &self.options).unwrap_or(f64::INFINITY);
+        let request_indexes = records::write_client_records(&self.phone_pool, ack_end_s, labels, directory)?;
         write_records(directory, labels, stalls)?;
         let get_delay_s =
             |record: &ReplayRecord| record.replayed_at_s - self.workload.events[record.event_index].time_s;
