@@ -143,3 +143,40 @@ The harness changed first. A link now holds UDP sockets only while it has a conn
 fill. One host of 1,000 such phones peaked at 9,700 files, where the old proxies needed 17,000. A host starts on time with unfilled or exited
 phones. One cell on 4 cores served 56.5% against 61.1% in the simulator. That trial also showed a false `placement_forgotten`: the operator's host
 read the records after the last deadline, while phones resumed and reported 3 s later. All hosts now end after the last event.
+
+### First run, at commit 2e584e33 without channels
+
+All 129 hosts wrote results, and the run merged: the first whole result at this size. It has unequal links, no fault, and at most 45,800 running apps.
+
+```sh
+xorcast workload generate --preset crowd --suspended-share 0.65 --min-suspension-share 1 --first-half-s 90 \
+    --low-rendition-ratio 0.125 --cells 100 --coordinators 5 --seed 36002 --output workload
+```
+
+| | Real | Simulated |
+| --- | --- | --- |
+| Served; played | 36.6%; **75.6%** | 58.9%; 99.9% |
+| Refused as `Overloaded`; as `Unavailable` | 7,823; 876 | 15; 0 |
+| Decision: median; slowest 1% | 0.50; 2.9 s | 0.07; 1.06 s |
+| Startup: median; slowest 1% | 1.43; 11.2 s | 0.23; 1.89 s |
+| Buses; origin cap in use, first 15 s | 68%; 79% | 99%; 96% |
+| Late; unfinished | 371; 64 | 0; 0 |
+
+| Phase | Half, 90%, last | Hosts | Computing | Kernel | Stolen (worst host) | Idle |
+| --- | --- | --- | --- | --- | --- | --- |
+| Fill | 164, 164, 182 s | Replicas | 20 | 30 | 13 (25) | 35 |
+| | | Origins | 23 | 37 | 12 (42) | 27 |
+| | | Phones | 16 | 35 | 11 (41) | 38 |
+| First 45 s of the halftime | | Replicas | 36 | 35 | 14 (32) | 15 |
+| | | Origins | 8 | 17 | 16 (44) | 59 |
+| | | Phones | 13 | 32 | 15 (58) | 39 |
+
+| Cause | Evidence |
+| --- | --- |
+| Overloaded replicas refused low renditions too | 93% of the requests from 4 to 6 s were refused, none from 8 to 10 s, and up to 48% from 22 to 36 s |
+| One replica gave all of its cells to overloaded ones | Its host lost 33% of its time. From 8 s on, it idled while the others planned 25 cells each |
+| Two phone hosts were starved | They lost 33 and 58%, and had 319 of the 435 late or unfinished requests. They ended 28 and 87 s after the others, and all of `check`'s forgotten placements were their acknowledgments; the harness now omits those after the common end |
+| A resumed app resolved every name of the venue | Over 100 lookups per connection to a replica took 8% of the sampled phone host, a quarter of its phones' time. They are now repeated only after a change of the network |
+| 24 origins are a load of their own | Before the match, each replica received 8,900 packets a second. The fill needs that many, but a venue's halftime does not |
+
+`check` also reported 74 orders and 10 transmissions after an opt-out. It attributes all transmissions and 45 of the orders to a late replay or a host's stall; I did not trace the other 29.
