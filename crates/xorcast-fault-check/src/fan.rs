@@ -87,16 +87,24 @@ impl Fan {
         result
     }
 
-    /// Half of the suspensions are announced to the library.
+    /// Half of the suspensions are announced to the library. During a third, no packet of a server arrives.
     async fn suspend_app(&mut self, duration_s: f64) {
-        let (app, is_announced) = (&self.app, self.random.bool());
+        let (app, is_announced, is_offline) = (&self.app, self.random.bool(), self.random.u32(..3) == 0);
         if is_announced {
             app.send_command(json!({"command": "set_suspended", "is_suspended": true}));
             sleep_seconds(0.1).await;
         }
         app.get_node().send_signal(Signal::SIGSTOP);
-        let start_s = get_time();
+        let (start_s, partition_id) = (get_time(), usize::MAX - app.phone as usize);
+        if is_offline {
+            let servers = app.venue.servers.iter().filter(|server| !matches!(server.target, Target::Radio(_)));
+            app.venue.network.add_partition(
+                partition_id,
+                servers.map(|server| (server.host.index, app.get_node().host.index)).collect(),
+            );
+        }
         sleep_seconds(duration_s).await;
+        app.venue.network.remove_partition(partition_id);
         let opt_out = OptOut { phone: app.phone, interval: Interval::end_now(start_s), is_explicit: false };
         app.venue.lock_record().opt_outs.push(opt_out);
         app.get_node().send_signal(Signal::SIGCONT);
@@ -128,7 +136,7 @@ impl Fan {
 
     async fn inject_fault(&mut self) -> Result<()> {
         let (app, venue, node) = (&self.app, &self.app.venue, self.app.get_node());
-        let is_gentle = matches!(venue.options.get_scenario(), Scenario::Envelope | Scenario::Upgrade);
+        let is_gentle = !matches!(venue.options.get_scenario(), Scenario::Overlap | Scenario::Restore);
         let (choice, delay_s) =
             (self.random.u32(..if is_gentle { 50 } else { 25 }), draw_between(&mut self.random, 0.0, 2.0).powi(2));
         let duration_s = draw_between(&mut self.random, 0.5, 10.0);

@@ -44,6 +44,7 @@ impl<'a> FaultInjector<'a> {
         sleep_seconds(draw_between(&mut self.random, 2.0, 6.0)).await;
         for episode_index in (0..).take_while(|_| self.venue.is_loading()) {
             let gap_s = match self.venue.options.get_scenario() {
+                Scenario::Healthy => FAULT_GAP_S,
                 Scenario::Envelope => self.fail_one_server().await.map(|()| FAULT_GAP_S)?,
                 Scenario::Upgrade => self.upgrade_servers().await.map(|()| FAULT_GAP_S)?,
                 Scenario::Restore if episode_index % 4 == 1 => self.restore_replicas().await.map(|()| 8.0)?,

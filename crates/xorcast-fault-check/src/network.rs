@@ -15,6 +15,8 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tun_rs::{DeviceBuilder, SyncDevice};
 
+use crate::record::get_time;
+
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 77, 0, 1);
 const PACKET_BYTES: usize = 1500;
 /// A link drops a packet that would wait longer for its transmission.
@@ -80,6 +82,8 @@ struct Port {
     conditions: Mutex<LinkConditions>,
     uplink: LinkQueue,
     downlink: LinkQueue,
+    /// The bytes that the link has delivered in each Unix second.
+    received_bytes: Mutex<BTreeMap<u64, u64>>,
 }
 
 pub struct Network {
@@ -134,6 +138,7 @@ impl Network {
             device,
             is_radio,
             conditions: Mutex::default(),
+            received_bytes: Mutex::default(),
             uplink: LinkQueue::start(move |packet| uplink_network.forward_packet(packet)),
             downlink: LinkQueue::start(move |packet| downlink_network.deliver_packet(packet)),
         };
@@ -179,7 +184,10 @@ impl Network {
     }
 
     fn deliver_packet(&self, packet: Packet) {
-        if let Some(port) = self.get_port(packet.destination) {
+        if let (Some(source), Some(port)) = (self.get_port(packet.source), self.get_port(packet.destination)) {
+            if !source.is_radio {
+                *port.received_bytes.lock().unwrap().entry(get_time() as u64).or_default() += packet.bytes.len() as u64;
+            }
             // An error is a lost packet.
             port.device.send(&packet.bytes).ok();
         }
@@ -187,6 +195,10 @@ impl Network {
 
     pub fn set_conditions(&self, index: HostIndex, conditions: LinkConditions) {
         *self.get_port(index).expect("the host has been started").conditions.lock().unwrap() = conditions;
+    }
+
+    pub fn get_received_bytes(&self, index: HostIndex) -> BTreeMap<u64, u64> {
+        self.get_port(index).expect("the host has been started").received_bytes.lock().unwrap().clone()
     }
 
     pub fn add_partition(&self, id: usize, partition: Partition) {

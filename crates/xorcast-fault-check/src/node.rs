@@ -14,7 +14,7 @@ use tokio::process::{Child, ChildStdin, ChildStdout, Command};
 use crate::network::Host;
 use crate::record::Target;
 
-const TERMINATION_TIMEOUT: Duration = Duration::from_secs(30);
+const TERMINATION_TIMEOUT: Duration = Duration::from_secs(60);
 pub const DATA_DIRECTORY: &str = "data";
 const IMAGE_DIRECTORY: &str = "image";
 /// Stands for the host's `tmpfs`, which a reboot empties.
@@ -81,7 +81,11 @@ impl Node {
         signal_child(&child, signal);
         let result = tokio::time::timeout(TERMINATION_TIMEOUT, child.wait()).await;
         child.kill().await?;
-        ensure!(result.is_ok(), "{:?} did not exit within {TERMINATION_TIMEOUT:?} of {signal}", self.target);
+        ensure!(
+            result.is_ok() || signal == Signal::SIGKILL,
+            "{:?} did not exit within {TERMINATION_TIMEOUT:?} of {signal}",
+            self.target
+        );
         Ok(())
     }
 

@@ -14,6 +14,8 @@ pub enum Scenario {
     Upgrade,
     /// All replicas lose their disks and are restored by the runbook, between other faults.
     Restore,
+    /// No server fails. A control for the others.
+    Healthy,
 }
 
 /// Run a crowd and a staff against real processes while nodes fail, and check the record against the promises.
@@ -26,7 +28,7 @@ pub struct Options {
     /// Determines the crowd, the writes and the faults, but not the timing of the processes.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
-    /// [default: by the seed, in turn]
+    /// [default: the first four in turn, by the seed]
     #[arg(long)]
     scenario: Option<Scenario>,
     /// Duration of the load. The fill and the final checks come on top.
@@ -59,7 +61,7 @@ pub struct Options {
 
 impl Options {
     pub fn get_scenario(&self) -> Scenario {
-        let scenarios = Scenario::value_variants();
+        let scenarios = [Scenario::Envelope, Scenario::Overlap, Scenario::Upgrade, Scenario::Restore];
         self.scenario.unwrap_or(scenarios[self.seed as usize % scenarios.len()])
     }
 

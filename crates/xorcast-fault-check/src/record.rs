@@ -76,6 +76,9 @@ pub struct Record {
     pub origin_bytes: BTreeMap<u64, u64>,
     /// The bytes of each cell's frames in each second.
     pub bus_bytes: BTreeMap<u64, BTreeMap<u64, u64>>,
+    /// The bytes that each phone's link has delivered in each second. No rule reads them, but they explain a late request.
+    #[serde(default)]
+    pub link_bytes: BTreeMap<PhoneId, BTreeMap<u64, u64>>,
     pub faults: Vec<Fault>,
     /// The intervals in which this program's timers were late, for lack of CPU.
     pub machine_stalls: Vec<Interval>,

@@ -48,6 +48,8 @@ pub fn record_run(options: Options, directory: &Path) -> Result<Record> {
     venue.staff_host.runtime.block_on(task)??;
     let mut record = std::mem::take(&mut *venue.lock_record());
     venue.servers.iter().for_each(|node| read_logs(node, &mut record));
+    record.link_bytes =
+        (0..).zip(venue.phones.iter().map(|node| venue.network.get_received_bytes(node.host.index))).collect();
     Ok(record)
 }
 

@@ -15,7 +15,7 @@ pub const ORIGIN_COUNT: usize = 2;
 pub const CELL_COUNT: usize = 2;
 pub const TYPICAL_CLIP_BYTES: u64 = 600_000;
 const QUOTA_BYTES: i64 = 4_000_000;
-/// The seed scales these rates by 0.3 to 1, from an overloaded venue to one that serves every request.
+/// The seed scales these rates by 0.2 to 0.8, from an overloaded venue to one that serves every request.
 const BUS_MBIT_S_PER_PHONE: f64 = 0.2;
 const ORIGIN_MBIT_S_PER_PHONE: f64 = 0.25;
 pub const ORDER_LOG: &str = "orders.csv";
@@ -81,7 +81,7 @@ impl Venue {
         .await?;
         let mut random = self.create_random("rates", 0);
         let [bus_mbit_s, origin_mbit_s] = [BUS_MBIT_S_PER_PHONE, ORIGIN_MBIT_S_PER_PHONE]
-            .map(|rate| (rate * phone_count as f64 * draw_between(&mut random, 0.3, 1.0) * 8.0).round() / 8.0);
+            .map(|rate| (rate * phone_count as f64 * 0.2 * 4f64.powf(random.f64()) * 8.0).round() / 8.0);
         let mut config = self.read_config()?;
         let settings = config["venue"].as_table_mut().context("cluster.toml has no table `venue`")?;
         settings.insert("bus_mbit_s".into(), bus_mbit_s.into());

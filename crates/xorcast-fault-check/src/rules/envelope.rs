@@ -5,6 +5,8 @@ use crate::record::{ABSENT, Fault, FaultKind, Interval, Key, PhoneId, Record, Ta
 /// The envelope's time between the faults of two servers. A fault's effects count as over after it.
 const FAULT_GAP_S: f64 = 9.0;
 const TOLERATED_STALL_S: f64 = 1.5;
+/// A deadline applies while the stalls of the whole machine take no more than this in total.
+const MAX_MACHINE_STALL_S: f64 = 0.5;
 /// After the loss of its radio, a phone is covered if its link carries the clip in this time.
 const LINK_ONLY_TRANSFER_S: f64 = 8.0;
 
@@ -65,5 +67,12 @@ pub fn is_within_envelope(record: &Record, phone: PhoneId, size_bytes: u64, inte
         && are_apart(&server_faults)
         && are_apart(&radio_faults)
         && list_phone_faults(record, phone, interval).map(get_stall_s).sum::<f64>() <= TOLERATED_STALL_S
-        && !(lacks_path || is_revoked || has_machine_stall(record, interval))
+        && record
+            .machine_stalls
+            .iter()
+            .filter(|stall| stall.overlaps(interval))
+            .map(|stall| stall.get_duration())
+            .sum::<f64>()
+            <= MAX_MACHINE_STALL_S
+        && !(lacks_path || is_revoked)
 }

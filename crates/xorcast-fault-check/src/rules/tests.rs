@@ -220,6 +220,25 @@ fn confirmed_placement_must_stay_recorded_until_an_erasure() {
 }
 
 #[test]
+fn report_just_before_a_restore_must_be_repeated() {
+    let mut record = Record { load: Interval::new(0.0, 100.0), ..build_record() };
+    let build_placement = |time_s, sequence| Placement {
+        phone: 0,
+        interval: Interval::new(time_s, time_s),
+        sequence,
+        holdings: Vec::new(),
+    };
+    add_fault(&mut record, Target::Cluster, FaultKind::Restore, 10.0, 15.0);
+    for (report_s, read_s, expected) in
+        [(9.0, 20.0, &[][..]), (7.0, 20.0, &[PlacementForgotten]), (9.0, 120.0, &[PlacementForgotten])]
+    {
+        record.acknowledgments = vec![build_placement(report_s, Some(2))];
+        record.placement_reads = vec![build_placement(read_s, Some(1))];
+        assert_rules(&record, expected);
+    }
+}
+
+#[test]
 fn opted_out_phone_must_not_transmit_or_get_orders() {
     let mut record = build_record();
     record.opt_outs.push(OptOut { phone: 0, interval: Interval::new(10.0, 20.0), is_explicit: true });
