@@ -28,6 +28,7 @@ pub struct App {
 struct AppState {
     gateway_url: Option<String>,
     is_filled: bool,
+    channel: Option<usize>,
     /// The index in the record of the opt-out that is in effect.
     opt_out_index: Option<usize>,
     unanswered_consent_count: usize,
@@ -54,6 +55,7 @@ impl App {
             self.phone as usize % CELL_COUNT
         );
         arguments.extend(consent.map(|is_sharing| format!(" --consent {is_sharing}")));
+        arguments.extend(self.state.borrow().channel.map(|channel| format!(" --ticket-channel {channel}")));
         if consent == Some(true) {
             self.end_opt_out();
         }
@@ -88,6 +90,11 @@ impl App {
 
     pub fn send_command(&self, command: Value) {
         self.commands.lock().unwrap().send(command).ok();
+    }
+
+    pub fn set_channel(&self, channel: usize) {
+        self.state.send_modify(|state| state.channel = Some(channel));
+        self.send_command(json!({"command": "set_channel", "channel": channel}));
     }
 
     pub fn set_consent(&self, is_sharing: bool) {
@@ -189,7 +196,11 @@ impl App {
 
     pub fn send_request(&self, clip_id: &str, kind: RequestKind, allows_low_rendition: bool) -> usize {
         let tag = self.record_request(clip_id, kind, allows_low_rendition);
-        let command = if kind == RequestKind::Play { "play" } else { "request" };
+        let command = match kind {
+            RequestKind::Play => "play",
+            RequestKind::OfflinePlay => "play_offline",
+            _ => "request",
+        };
         self.send_command(
             json!({"command": command, "tag": tag, "clip_id": clip_id, "allows_low_rendition": allows_low_rendition}),
         );
@@ -244,8 +255,9 @@ impl App {
         let record_body = |hasher: &blake3::Hasher, error| {
             let (interval, received_bytes, hash) =
                 (Interval::end_now(start_s), hasher.count(), hasher.finalize().to_string());
-            self.venue.lock_record().requests[tag].bodies[index] =
-                Body { interval, offset, received_bytes, hash, error };
+            let body = &mut self.venue.lock_record().requests[tag].bodies[index];
+            body.chunks.push((interval.end_s, offset + received_bytes));
+            *body = Body { interval, offset, received_bytes, hash, error, chunks: std::mem::take(&mut body.chunks) };
         };
         let receive_bytes = async {
             let mut response = response?.error_for_status()?;
@@ -284,7 +296,10 @@ impl App {
         let size_bytes = get_number("Content-Length").unwrap_or(0);
         let hash = get_header("ETag").unwrap_or_default();
         self.venue.lock_record().versions.push(Version { clip_id: clip_id.into(), version, hash, time_s: get_time() });
-        self.record_event(tag, Event::Accepted { version, size_bytes, rendition, url: url.clone() });
+        self.record_event(
+            tag,
+            Event::Accepted { version, size_bytes, rendition, url: url.clone(), confirmation: None },
+        );
         let event = match self.read_body(tag, 0, get_time(), Ok(response)).await {
             None => Event::Completed { version, rendition, url, sources: None },
             Some(message) => Event::Failed { message },

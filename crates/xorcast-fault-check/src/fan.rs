@@ -44,17 +44,24 @@ impl Fan {
 
     pub async fn watch_match(&mut self) -> Result<()> {
         let (app, venue) = (self.app.clone(), self.app.venue.clone());
-        // Log-uniform. An original needs about 0.35 Mbit/s.
-        let link_mbit_s = 0.2 * 100f64.powf(self.random.f64());
+        // Log-uniform. A typical original needs about 1.7 times the slowest rate.
+        let link_mbit_s = 0.2 * f64::from(venue.options.size_factor) * 100f64.powf(self.random.f64());
         let round_trip_s = 0.01 * 30f64.powf(self.random.f64());
-        let conditions = LinkConditions { mbit_s: Some(link_mbit_s), delay_s: round_trip_s / 2.0, loss: 0.0 };
-        venue.network.set_conditions(app.get_node().host.index, conditions);
+        let mut conditions =
+            LinkConditions { mbit_s: Some(link_mbit_s), delay_s: round_trip_s / 2.0, ..LinkConditions::default() };
         let cell = app.phone as usize % CELL_COUNT;
-        venue.lock_record().phones.insert(app.phone, Phone { cell, link_mbit_s, round_trip_s });
+        venue
+            .lock_record()
+            .phones
+            .insert(app.phone, Phone { cell, link_mbit_s, round_trip_s, has_channel: venue.options.has_channels });
         let is_mostly_suspended = self.random.f64() < SUSPENDED_SHARE;
         let end_s = venue.lock_record().load.end_s;
         self.save_image().await?;
         loop {
+            if venue.options.has_channels && (conditions.channel.is_none() || self.random.u32(..5) == 0) {
+                app.set_channel(*conditions.channel.insert(self.random.usize(..venue.count_channels())));
+            }
+            venue.network.set_conditions(app.get_node().host.index, conditions);
             let idle_s = (self.draw_request_time() - get_time()).min(end_s - get_time());
             if is_mostly_suspended {
                 self.suspend_app(idle_s).await;
@@ -245,14 +252,24 @@ fn draw_clip_id(app: &App, random: &mut Rng) -> String {
 
 async fn make_request(app: &App, mut random: Rng) {
     let clip_id = draw_clip_id(app, &mut random);
-    let kind = match random.u32(..10) {
+    // An earlier release can lack offline plays.
+    let can_play_offline = app.venue.options.previous_executable.is_none();
+    let mut kind = match random.u32(..11) {
+        10 if can_play_offline => RequestKind::OfflinePlay,
         0..4 => RequestKind::Download,
         4..8 => RequestKind::Play,
         _ => return app.fetch_from_gateway(&clip_id).await,
     };
-    let tag = app.send_request(&clip_id, kind, random.u32(..4) > 0);
-    let acceptance = app.wait_for_event(tag, |event| matches!(event, Event::Accepted { .. })).await;
-    let Some(Event::Accepted { url, size_bytes, .. }) = acceptance else { return };
+    let allows_low_rendition = random.u32(..4) > 0;
+    let wait_for_acceptance = |tag| app.wait_for_event(tag, |event| matches!(event, Event::Accepted { .. }));
+    let mut tag = app.send_request(&clip_id, kind, allows_low_rendition);
+    if matches!(wait_for_acceptance(tag).await, Some(Event::Refused { reason, .. }) if reason != "Overloaded")
+        && can_play_offline
+    {
+        kind = RequestKind::OfflinePlay;
+        tag = app.send_request(&clip_id, kind, allows_low_rendition);
+    }
+    let Some(Event::Accepted { url, size_bytes, .. }) = wait_for_acceptance(tag).await else { return };
     let wait_for_end = || app.wait_for_event(tag, |_| false);
     let watch_time = Duration::from_secs_f64(draw_between(&mut random, 0.3, 4.0).powi(2));
     match (kind, random.u32(..6)) {

@@ -77,6 +77,7 @@ impl<'a> FaultInjector<'a> {
             }
             3..6 => Target::Replica(replica),
             6..9 => Target::Origin(self.random.usize(..ORIGIN_COUNT)),
+            _ if !self.venue.options.has_radio => Target::Replica(replica),
             _ => Target::Radio(self.random.usize(..CELL_COUNT)),
         }
     }
@@ -266,7 +267,8 @@ async fn inject_fault(venue: &Venue, target: Target, kind: FaultKind, delay_s: f
             venue.network.remove_partition(index);
         }
         FaultKind::Slowdown if random.bool() => {
-            let conditions = LinkConditions { mbit_s: None, delay_s: random.f64() * 0.4, loss: random.f64() * 0.15 };
+            let conditions =
+                LinkConditions { delay_s: random.f64() * 0.4, loss: random.f64() * 0.15, ..LinkConditions::default() };
             describe(format!("{conditions:?}"));
             venue.network.set_conditions(node.host.index, conditions);
             sleep_seconds(duration_s + 3.0).await;

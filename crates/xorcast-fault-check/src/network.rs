@@ -32,6 +32,8 @@ pub struct LinkConditions {
     pub mbit_s: Option<f64>,
     pub delay_s: f64,
     pub loss: f64,
+    /// The index of the channel that the host's input passes before its link.
+    pub channel: Option<usize>,
 }
 
 struct Packet {
@@ -89,6 +91,8 @@ struct Port {
 pub struct Network {
     ports: Vec<OnceLock<Port>>,
     partitions: RwLock<BTreeMap<usize, Partition>>,
+    /// The downlink of each Wi-Fi channel.
+    channels: OnceLock<Vec<(LinkConditions, LinkQueue)>>,
 }
 
 /// A namespace, and the runtime of a thread within it. Its tasks' sockets and child processes are in that namespace.
@@ -104,7 +108,11 @@ pub fn get_address(index: HostIndex) -> Ipv4Addr {
 
 impl Network {
     pub fn new(host_count: usize) -> Arc<Self> {
-        Arc::new(Self { ports: (0..host_count).map(|_| OnceLock::new()).collect(), partitions: RwLock::default() })
+        Arc::new(Self {
+            ports: (0..host_count).map(|_| OnceLock::new()).collect(),
+            partitions: RwLock::default(),
+            channels: OnceLock::new(),
+        })
     }
 
     /// Starts the host's threads, which last as long as the process.
@@ -171,13 +179,35 @@ impl Network {
         }
     }
 
-    fn forward_packet(&self, packet: Packet) {
-        let (Some(source), Some(port)) = (self.get_port(packet.source), self.get_port(packet.destination)) else {
-            return;
+    /// Creates the Wi-Fi channels, whose queues run on the current runtime.
+    pub fn start_channels(self: &Arc<Self>, channel_count: usize, mbit_s: f64) {
+        let start_channel = |_| {
+            let (network, conditions) =
+                (self.clone(), LinkConditions { mbit_s: Some(mbit_s), ..LinkConditions::default() });
+            (conditions, LinkQueue::start(move |packet| network.pass_downlink(packet)))
         };
+        self.channels.get_or_init(|| (0..channel_count).map(start_channel).collect());
+    }
+
+    fn get_destination(&self, packet: &Packet) -> Option<(&Port, LinkConditions)> {
+        let port = self.get_port(packet.destination)?;
+        Some((port, port.get_conditions(self.get_port(packet.source)?)))
+    }
+
+    fn forward_packet(&self, packet: Packet) {
         let pair = (packet.source, packet.destination);
-        if !self.partitions.read().unwrap().values().any(|partition| partition.contains(&pair))
-            && let Some(packet) = port.downlink.submit_packet(port.get_conditions(source), packet)
+        if self.partitions.read().unwrap().values().any(|partition| partition.contains(&pair)) {
+            return;
+        }
+        match self.get_destination(&packet).and_then(|(_, conditions)| self.channels.get()?.get(conditions.channel?)) {
+            Some((conditions, queue)) => drop(queue.submit_packet(*conditions, packet)),
+            None => self.pass_downlink(packet),
+        }
+    }
+
+    fn pass_downlink(&self, packet: Packet) {
+        if let Some((port, conditions)) = self.get_destination(&packet)
+            && let Some(packet) = port.downlink.submit_packet(conditions, packet)
         {
             self.deliver_packet(packet);
         }

@@ -38,6 +38,15 @@ pub struct Options {
     pub phone_count: u64,
     #[arg(long = "replicas", default_value_t = 3, value_parser = clap::builder::RangedU64ValueParser::<usize>::new().range(3..=7))]
     pub replica_count: usize,
+    /// Multiplies all sizes and rates. At 1, a typical clip has 600 kB, and links carry 0.2 to 20 Mbit/s.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=50))]
+    pub size_factor: u32,
+    /// Put the phones on shared Wi-Fi channels, between which they roam while they have no request.
+    #[arg(long = "channels")]
+    pub has_channels: bool,
+    /// Run a venue without a broadcast radio.
+    #[arg(long = "no-radio", action = clap::ArgAction::SetFalse)]
+    pub has_radio: bool,
     /// Report missed time limits without failing, for a machine that has other work.
     #[arg(long)]
     pub safety_only: bool,

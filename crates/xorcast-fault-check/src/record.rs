@@ -54,6 +54,7 @@ pub struct Record {
     pub load: Interval,
     pub origin_mbit_s: f64,
     pub bus_mbit_s: f64,
+    pub max_offline_age_s: Option<f64>,
     pub phones: BTreeMap<PhoneId, Phone>,
     pub files: Vec<File>,
     /// Embargoed clips: from `available_from` to `expires_at`.
@@ -93,6 +94,8 @@ pub struct Phone {
     pub cell: usize,
     pub link_mbit_s: f64,
     pub round_trip_s: f64,
+    #[serde(default)]
+    pub has_channel: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -190,6 +193,7 @@ pub enum RequestKind {
     Play,
     /// `GET /clips/{id}`. Its events are derived from the response.
     Gateway,
+    OfflinePlay,
 }
 
 /// A line of the phone's console.
@@ -216,6 +220,10 @@ pub enum Event {
         size_bytes: u64,
         rendition: Rendition,
         url: String,
+        confirmation: Option<Confirmation>,
+    },
+    NotPlayableOffline {
+        reason: String,
     },
     Readable {
         ranges: Vec<Range<u64>>,
@@ -243,8 +251,22 @@ pub enum Event {
 
 impl Event {
     pub fn is_final(&self) -> bool {
-        matches!(self, Self::Refused { .. } | Self::Completed { .. } | Self::Cancelled | Self::Failed { .. })
+        matches!(
+            self,
+            Self::Refused { .. }
+                | Self::Completed { .. }
+                | Self::Cancelled
+                | Self::Failed { .. }
+                | Self::NotPlayableOffline { .. }
+        )
     }
+}
+
+/// When a majority has last confirmed the catalog of an offline play.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Confirmation {
+    pub confirmed_at_unix_s: f64,
+    pub age_s: f64,
 }
 
 /// What a fan does to an open request.
@@ -276,6 +298,9 @@ pub struct Body {
     pub interval: Interval,
     pub offset: u64,
     pub received_bytes: u64,
+    /// The time and the end offset of each chunk.
+    #[serde(default)]
+    pub chunks: Vec<(f64, u64)>,
     pub hash: String,
     /// An HTTP status other than 200 and 206, or why the body has ended early.
     pub error: Option<String>,

@@ -13,6 +13,7 @@ pub fn print_report(record: &Record, is_safety_only: bool) -> bool {
         |events: &[(f64, Event)]| match events.iter().map(|(_, event)| event).find(|event| event.is_final()) {
             Some(Event::Completed { rendition, .. }) => format!("completed ({rendition:?})"),
             Some(Event::Refused { reason, .. }) => format!("refused ({reason})"),
+            Some(Event::NotPlayableOffline { reason }) => format!("not playable offline ({reason})"),
             Some(Event::Cancelled) => "cancelled".into(),
             Some(_) => "failed".into(),
             None => "without an end".into(),

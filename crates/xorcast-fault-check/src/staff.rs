@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 
 use crate::api::{Api, Response, repeat_write, send_request};
 use crate::record::*;
-use crate::venue::{TYPICAL_CLIP_BYTES, Venue, draw_between};
+use crate::venue::{Venue, draw_between};
 
 pub const CLIP_COUNT: usize = 16;
 /// These clips are replaced and taken down. The others keep the version that the phones have stored.
@@ -98,7 +98,7 @@ impl Staff<'_> {
         let mut original = File {
             clip_id: clip_id.into(),
             content_seed: random.u64(..),
-            size_bytes: random.u64(TYPICAL_CLIP_BYTES / 2..TYPICAL_CLIP_BYTES * 3 / 2),
+            size_bytes: self.venue.get_typical_clip_bytes() / 2 + random.u64(..self.venue.get_typical_clip_bytes()),
             duration_s: CLIP_DURATION_S,
             rendition: Rendition::Original,
             original_hash: String::new(),

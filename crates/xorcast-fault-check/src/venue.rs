@@ -13,11 +13,17 @@ use crate::record::{Failure, Fault, FaultKind, Interval, NEVER, Record, Target, 
 pub const ORIGIN_COUNT: usize = 2;
 /// Each cell has its own radio server.
 pub const CELL_COUNT: usize = 2;
-pub const TYPICAL_CLIP_BYTES: u64 = 600_000;
+const TYPICAL_CLIP_BYTES: u64 = 600_000;
 const QUOTA_BYTES: i64 = 4_000_000;
 /// The seed scales these rates by 0.2 to 0.8, from an overloaded venue to one that serves every request.
 const BUS_MBIT_S_PER_PHONE: f64 = 0.2;
 const ORIGIN_MBIT_S_PER_PHONE: f64 = 0.25;
+const PHONES_PER_CHANNEL: usize = 8;
+const CHANNEL_MBIT_S: f64 = 1.5;
+/// The rest of a channel carries headers and control messages.
+const CHANNEL_GOODPUT_SHARE: f64 = 0.9;
+/// Short enough for outages to exceed it.
+const MAX_OFFLINE_AGE_S: u32 = 16;
 pub const ORDER_LOG: &str = "orders.csv";
 pub const EGRESS_LOG: &str = "egress.csv";
 pub const FRAME_LOG: &str = "frames.csv";
@@ -45,7 +51,7 @@ impl Venue {
     pub fn create(options: Options, directory: &Path) -> Result<Self> {
         let servers = (0..options.replica_count).map(Target::Replica).chain((0..ORIGIN_COUNT).map(Target::Origin));
         let targets: Vec<_> = servers
-            .chain((0..CELL_COUNT).map(Target::Radio))
+            .chain((0..CELL_COUNT).filter(|_| options.has_radio).map(Target::Radio))
             .chain((0..options.phone_count).map(Target::Phone))
             .collect();
         let network = Network::new(targets.len() + 1);
@@ -71,26 +77,36 @@ impl Venue {
         };
         let phone_count = self.phones.len();
         self.run_required_command(&format!(
-            "init --coordinators {} --origins {} --radios {} --cells {CELL_COUNT} --phones-per-cell {} \
-             --typical-clip-bytes {TYPICAL_CLIP_BYTES}",
+            "init --coordinators {} --origins {} {} --cells {CELL_COUNT} --phones-per-cell {} \
+             --typical-clip-bytes {}",
             list_hosts("coordinator"),
             list_hosts("origin"),
-            list_hosts("radio"),
+            if self.options.has_radio { format!("--radios {}", list_hosts("radio")) } else { "--bus-mbit-s 0".into() },
             phone_count / CELL_COUNT,
+            self.get_typical_clip_bytes(),
         ))
         .await?;
-        let mut random = self.create_random("rates", 0);
+        let (mut random, factor) = (self.create_random("rates", 0), f64::from(self.options.size_factor));
         let [bus_mbit_s, origin_mbit_s] = [BUS_MBIT_S_PER_PHONE, ORIGIN_MBIT_S_PER_PHONE]
-            .map(|rate| (rate * phone_count as f64 * 0.2 * 4f64.powf(random.f64()) * 8.0).round() / 8.0);
+            .map(|rate| (rate * factor * phone_count as f64 * 0.2 * 4f64.powf(random.f64()) * 8.0).round() / 8.0);
+        let bus_mbit_s = if self.options.has_radio { bus_mbit_s } else { 0.0 };
         let mut config = self.read_config()?;
+        if self.options.previous_executable.is_none() {
+            config.insert("max_offline_age_s".into(), MAX_OFFLINE_AGE_S.into());
+        }
         let settings = config["venue"].as_table_mut().context("cluster.toml has no table `venue`")?;
         settings.insert("bus_mbit_s".into(), bus_mbit_s.into());
         settings.insert("origin_mbit_s".into(), origin_mbit_s.into());
-        settings.insert("typical_quota_bytes".into(), QUOTA_BYTES.into());
+        settings.insert("typical_quota_bytes".into(), (QUOTA_BYTES * i64::from(self.options.size_factor)).into());
         settings.insert("forecast_refusal_share".into(), 0.6.into());
         settings.insert("forecast_request_share".into(), 5.0.into());
+        if self.options.has_channels {
+            settings.insert("channel_mbit_s".into(), (CHANNEL_MBIT_S * factor).into());
+            self.network.start_channels(self.count_channels(), CHANNEL_MBIT_S * factor / CHANNEL_GOODPUT_SHARE);
+        }
         std::fs::write(self.staff_directory.join("cluster.toml"), config.to_string())?;
-        *self.lock_record() = Record { bus_mbit_s, origin_mbit_s, ..Record::default() };
+        let max_offline_age_s = self.options.previous_executable.is_none().then_some(MAX_OFFLINE_AGE_S.into());
+        *self.lock_record() = Record { bus_mbit_s, origin_mbit_s, max_offline_age_s, ..Record::default() };
         for node in self.servers.iter().chain(&self.phones) {
             std::fs::copy(self.staff_directory.join("cluster.toml"), node.directory.join("cluster.toml"))?;
         }
@@ -100,6 +116,14 @@ impl Venue {
             self.start_server(node).await?;
         }
         self.wait_for_redundancy().await
+    }
+
+    pub fn get_typical_clip_bytes(&self) -> u64 {
+        TYPICAL_CLIP_BYTES * u64::from(self.options.size_factor)
+    }
+
+    pub fn count_channels(&self) -> usize {
+        self.phones.len().div_ceil(PHONES_PER_CHANNEL)
     }
 
     pub fn read_config(&self) -> Result<toml::Table> {

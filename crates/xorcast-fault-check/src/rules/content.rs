@@ -32,7 +32,9 @@ pub fn check_content<'a>(record: &'a Record, violations: &mut Violations) -> Ver
             None => {
                 let cause = format!(
                     "got version {} with {} bytes, but no such file has {:?}",
-                    key.1, acceptance.size_bytes, request.bodies
+                    key.1,
+                    acceptance.size_bytes,
+                    Vec::from_iter(request.bodies.iter().map(|body| (body.offset, body.received_bytes, &body.hash)))
                 );
                 violations.add_for_request(Rule::WrongBytes, index, request, cause);
             }

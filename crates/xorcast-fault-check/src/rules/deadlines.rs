@@ -16,11 +16,13 @@ pub fn count_checked_deadlines(record: &Record) -> usize {
         find_acceptance(request)
             .is_some_and(|acceptance| is_within_envelope(record, request.phone, acceptance.size_bytes, interval))
     };
-    record.requests.iter().filter(is_checked).count()
+    record.requests.iter().filter(|request| request.kind != RequestKind::OfflinePlay).filter(is_checked).count()
 }
 
 pub fn check_deadlines(record: &Record, violations: &mut Violations) {
-    for (index, request) in record.requests.iter().enumerate() {
+    for (index, request) in
+        record.requests.iter().enumerate().filter(|(_, request)| request.kind != RequestKind::OfflinePlay)
+    {
         let decision_s = request.events.first().map_or(NEVER, |(time_s, _)| *time_s);
         let interval = Interval::new(request.sent_s, request.sent_s + DECISION_TIMEOUT_S);
         if decision_s > interval.end_s
@@ -66,28 +68,36 @@ fn get_booking_end(request: &Request, start_s: f64) -> f64 {
 fn find_late_byte(record: &Record, request: &Request, acceptance: Acceptance) -> Option<(f64, f64)> {
     let duration_s = record.files.iter().find(|file| file.clip_id == request.clip_id)?.duration_s;
     let bytes_per_s = acceptance.size_bytes as f64 / duration_s;
+    // A new booking waits for the first segment, so its deadlines count from its event.
     let rebookings = request.controls.iter().filter_map(|&(time_s, control)| {
         let Control::Resume { position_s } = control else { return None };
-        let mut states = request.events.iter().filter_map(|(event_s, event)| match event {
-            Event::Booking { state } if *event_s > time_s && state != "released" => Some(state),
+        let (booking_s, state) = request.events.iter().find_map(|(event_s, event)| match event {
+            Event::Booking { state } if *event_s > time_s && state != "released" => Some((*event_s, state)),
             _ => None,
-        });
+        })?;
         // The position is rounded to a millisecond on the console.
-        (states.next()? == "booked").then_some((time_s, position_s + 0.01))
+        (state == "booked" && booking_s < get_booking_end(request, time_s)).then_some((booking_s, position_s + 0.01))
     });
+    // `readable` covers only a prefix of the clip, so only a reader sees the bytes after a jump.
+    let mut arrivals = Vec::new();
+    for (time_s, event) in &request.events {
+        if let Event::Readable { ranges } = event {
+            arrivals.extend(ranges.iter().map(|range| (*time_s, range.clone())));
+        }
+    }
+    for body in &request.bodies {
+        arrivals.extend(body.chunks.iter().map(|&(time_s, end_offset)| (time_s, body.offset..end_offset)));
+    }
+    arrivals.sort_by(|left, right| left.0.total_cmp(&right.0));
     std::iter::once((request.sent_s, 0.0)).chain(rebookings).find_map(|(start_s, position_s)| {
         let (end_s, mut offset) = (get_booking_end(request, start_s), (position_s * bytes_per_s) as u64);
         let mut readable_ranges = Vec::new();
-        let arrivals = request.events.iter().filter_map(|(time_s, event)| match event {
-            Event::Readable { ranges } if *time_s < end_s => Some((*time_s, ranges.as_slice())),
-            _ => None,
-        });
-        for (time_s, ranges) in arrivals.chain([(end_s, &[][..])]) {
+        for (time_s, range) in arrivals.iter().filter(|(time_s, _)| *time_s < end_s).chain([&(end_s, 0..0)]) {
             let due_s = start_s + DEADLINE_S + offset as f64 / bytes_per_s - position_s;
-            if offset < acceptance.size_bytes && time_s > due_s {
-                return Some((due_s, time_s));
+            if offset < acceptance.size_bytes && *time_s > due_s {
+                return Some((due_s, *time_s));
             }
-            readable_ranges.extend(ranges);
+            readable_ranges.push(range);
             while let Some(range) = readable_ranges.iter().find(|range| range.contains(&offset)) {
                 offset = range.end;
             }

@@ -7,7 +7,7 @@ const FAULT_GAP_S: f64 = 9.0;
 const TOLERATED_STALL_S: f64 = 1.5;
 /// A deadline applies while the stalls of the whole machine take no more than this in total.
 const MAX_MACHINE_STALL_S: f64 = 0.5;
-/// After the loss of its radio, a phone is covered if its link carries the clip in this time.
+/// After the loss of its radio, a phone is covered if it shares no channel, and its link carries the clip in this time.
 const LINK_ONLY_TRANSFER_S: f64 = 8.0;
 
 /// Returns the servers' faults that are active in `interval`, or have ended less than `FAULT_GAP_S` before it.
@@ -54,7 +54,7 @@ pub fn is_within_envelope(record: &Record, phone: PhoneId, size_bytes: u64, inte
     let is_tolerated = |fault: &&Fault| fault.target != Target::Cluster && fault.kind != FaultKind::Slowdown;
     let Some(profile) = record.phones.get(&phone) else { return false };
     let lacks_path = radio_faults.iter().any(|fault| fault.target == Target::Radio(profile.cell))
-        && profile.link_mbit_s * LINK_ONLY_TRANSFER_S < size_bytes as f64 * 8e-6;
+        && (profile.has_channel || profile.link_mbit_s * LINK_ONLY_TRANSFER_S < size_bytes as f64 * 8e-6);
     let get_stall_s = |fault: &Fault| match fault.kind {
         FaultKind::Pause => fault.interval.get_duration(),
         FaultKind::DamagedDisk | FaultKind::WrongPayloads => 0.0,

@@ -54,6 +54,9 @@ fn find_drop(record: &Record, request: &Request) -> Option<String> {
             Some(format!("was accepted, and then refused as {reason}"))
         }
         Event::Cancelled if !is_cancelled => Some("was cancelled by the phone".into()),
+        Event::NotPlayableOffline { reason } if find_acceptance(request).is_some() && reason != "incomplete" => {
+            Some(format!("was accepted, and then ended as {reason}"))
+        }
         Event::Completed { .. } if request.controls.is_empty() => request.bodies.iter().find_map(|body| {
             let is_killed = record.faults.iter().any(|fault| {
                 fault.target == Target::Phone(request.phone)

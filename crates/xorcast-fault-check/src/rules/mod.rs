@@ -14,7 +14,7 @@ mod tests;
 
 pub use deadlines::count_checked_deadlines;
 
-use crate::record::{Event, Record, Rendition, Request};
+use crate::record::{Confirmation, Event, Record, Rendition, Request};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rule {
@@ -28,6 +28,8 @@ pub enum Rule {
     UnwrittenValue,
     EmbargoBroken,
     RevokedPhoneAccepted,
+    /// An offline play has started after the expiry of its clip or of its confirmation, or has understated its age.
+    OutdatedOfflinePlay,
     PlacementForgotten,
     FrameWithoutConsent,
     /// An order has come over one lease after an opt-out or a suspension.
@@ -104,12 +106,13 @@ struct Acceptance {
     version: u32,
     size_bytes: u64,
     rendition: Rendition,
+    confirmation: Option<Confirmation>,
 }
 
 fn find_acceptance(request: &Request) -> Option<Acceptance> {
     request.events.iter().find_map(|(time_s, event)| match *event {
-        Event::Accepted { version, size_bytes, rendition, .. } => {
-            Some(Acceptance { time_s: *time_s, version, size_bytes, rendition })
+        Event::Accepted { version, size_bytes, rendition, confirmation, .. } => {
+            Some(Acceptance { time_s: *time_s, version, size_bytes, rendition, confirmation })
         }
         _ => None,
     })

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use super::content::Versions;
 use super::{Rule, Violations, find_acceptance, find_end};
-use crate::record::{ABSENT, Event, FaultKind, Interval, Key, Outcome, Read, Record, Target, Write};
+use crate::record::{ABSENT, Event, FaultKind, Interval, Key, Outcome, Read, Record, RequestKind, Target, Write};
 
 pub fn check_registers(record: &Record, versions: &Versions, violations: &mut Violations) {
     let phone_reads = list_phone_reads(record, versions);
@@ -26,18 +26,24 @@ pub fn check_registers(record: &Record, versions: &Versions, violations: &mut Vi
 fn list_phone_reads(record: &Record, versions: &Versions) -> Vec<Read> {
     let mut reads = Vec::new();
     for (index, request) in record.requests.iter().enumerate() {
+        // An offline play has read the catalog at its confirmation.
+        let confirmation = find_acceptance(request).and_then(|acceptance| acceptance.confirmation);
+        let start_s = confirmation.map_or(request.sent_s, |confirmation| confirmation.confirmed_at_unix_s);
         let mut add_read = |key, value: &str, end_s| {
             let source = format!("request {index} ({:?} by phone {})", request.kind, request.phone);
-            reads.push(Read { key, value: value.into(), interval: Interval::new(request.sent_s, end_s), source });
+            reads.push(Read { key, value: value.into(), interval: Interval::new(start_s, end_s), source });
         };
         let key = Key::Clip(request.clip_id.clone());
         if let Some(acceptance) = find_acceptance(request) {
             if let Some(hash) = versions.get(&(request.clip_id.as_str(), acceptance.version)) {
                 add_read(key, hash, acceptance.time_s);
             }
-            add_read(Key::Phase, "live", acceptance.time_s);
+            if request.kind != RequestKind::OfflinePlay {
+                add_read(Key::Phase, "live", acceptance.time_s);
+            }
         } else if let Some((time_s, Event::Refused { reason, .. })) = find_end(request)
             && reason == "UnknownClip"
+            && request.kind != RequestKind::OfflinePlay
             && !record.rights.contains_key(&request.clip_id)
         {
             add_read(key, ABSENT, *time_s);

@@ -2,7 +2,7 @@
 
 use super::envelope::is_cluster_healthy;
 use super::{Rule, Violations, find_acceptance};
-use crate::record::{ABSENT, Interval, Key, Outcome, Record};
+use crate::record::{ABSENT, Interval, Key, Outcome, Record, RequestKind};
 
 /// The manual's limit for an expiry and for a revocation.
 const EFFECT_DELAY_S: f64 = 1.0;
@@ -29,6 +29,23 @@ pub fn check_rights(record: &Record, violations: &mut Violations) {
         let mut add_violation = |rule, cause: &str| violations.add_for_request(rule, index, request, cause.into());
         if record.rights.get(&request.clip_id).is_some_and(|rights| acceptance.time_s < rights.start_s) {
             add_violation(Rule::EmbargoBroken, "was accepted before `available_from`");
+        }
+        if request.kind == RequestKind::OfflinePlay {
+            // The confirmation's time is rounded down to a second.
+            let is_recent = acceptance.confirmation.is_some_and(|confirmation| {
+                let min_age_s = request.sent_s - confirmation.confirmed_at_unix_s - 1.0;
+                min_age_s <= confirmation.age_s
+                    && record.max_offline_age_s.is_none_or(|max_age_s| min_age_s <= max_age_s)
+            });
+            if !is_recent
+                || record
+                    .rights
+                    .get(&request.clip_id)
+                    .is_some_and(|rights| request.sent_s > rights.end_s + EFFECT_DELAY_S)
+            {
+                add_violation(Rule::OutdatedOfflinePlay, &format!("was accepted with {:?}", acceptance.confirmation));
+            }
+            continue;
         }
         if is_expired(&request.clip_id, Interval::new(request.sent_s, acceptance.time_s)) {
             add_violation(Rule::LateExpiry, "was accepted after `expires_at`");

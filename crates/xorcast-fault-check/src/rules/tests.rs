@@ -43,7 +43,7 @@ fn build_record() -> Record {
     let (file, mut record) = (build_file(1), Record { origin_mbit_s: 8.0, bus_mbit_s: 8.0, ..Record::default() });
     add_write(&mut record, Key::Clip(CLIP_ID.into()), &file.original_hash, 0.0, Outcome::Confirmed);
     add_write(&mut record, Key::Phase, "live", 0.0, Outcome::Confirmed);
-    record.phones.insert(0, Phone { cell: 0, link_mbit_s: 1.0, round_trip_s: 0.1 });
+    record.phones.insert(0, Phone { cell: 0, link_mbit_s: 1.0, round_trip_s: 0.1, has_channel: false });
     record.versions.push(Version {
         clip_id: CLIP_ID.into(),
         version: 1,
@@ -58,7 +58,10 @@ fn build_record() -> Record {
         allows_low_rendition: false,
         sent_s: 100.0,
         events: vec![
-            (100.1, Event::Accepted { version, size_bytes: SIZE_BYTES, rendition, url: url.clone() }),
+            (
+                100.1,
+                Event::Accepted { version, size_bytes: SIZE_BYTES, rendition, url: url.clone(), confirmation: None },
+            ),
             (110.0, Event::Completed { version, rendition, url, sources: None }),
         ],
         controls: Vec::new(),
@@ -193,6 +196,27 @@ fn expired_clip_must_be_gone_unless_a_server_has_failed() {
 }
 
 #[test]
+fn offline_play_must_have_been_current_at_a_recent_confirmation_and_has_no_deadline() {
+    let build_play = |confirmed_at_unix_s, age_s| {
+        let mut record = Record { max_offline_age_s: Some(20.0), ..build_record() };
+        let request = &mut record.requests[0];
+        (request.kind, request.events[1].0) = (RequestKind::OfflinePlay, 200.0);
+        let Event::Accepted { confirmation, .. } = &mut request.events[0].1 else {
+            panic!("the first event is the acceptance")
+        };
+        *confirmation = Some(Confirmation { confirmed_at_unix_s, age_s });
+        add_write(&mut record, Key::Clip(CLIP_ID.into()), ABSENT, 90.0, Outcome::Confirmed);
+        record
+    };
+    assert_rules(&build_play(85.0, 15.0), &[]);
+    assert_rules(&build_play(95.0, 5.0), &[StaleRead]);
+    assert_rules(&build_play(85.0, 5.0), &[OutdatedOfflinePlay]);
+    assert_rules(&build_play(75.0, 25.0), &[OutdatedOfflinePlay]);
+    let rights = [(CLIP_ID.into(), Interval::new(0.0, 98.0))].into();
+    assert_rules(&Record { rights, ..build_play(85.0, 15.0) }, &[OutdatedOfflinePlay]);
+}
+
+#[test]
 fn revoked_phone_must_not_be_accepted() {
     assert_change(
         |record| add_write(record, Key::PhoneToken(0), ABSENT, 97.0, Outcome::Confirmed),
@@ -281,8 +305,13 @@ fn contradictory_events_are_invalid() {
     assert_change(|record| record.requests[0].events[1].1 = completion, &[InvalidResponse]);
     let refusal = Event::Refused { reason: "Overloaded".into(), retry_after_ms: None };
     assert_change(|record| record.requests[0].events = vec![(100.1, refusal)], &[InvalidResponse]);
-    let acceptance =
-        Event::Accepted { version: 1, size_bytes: SIZE_BYTES, rendition: Rendition::Low, url: String::new() };
+    let acceptance = Event::Accepted {
+        version: 1,
+        size_bytes: SIZE_BYTES,
+        rendition: Rendition::Low,
+        url: String::new(),
+        confirmation: None,
+    };
     assert_change(|record| record.requests[0].events[0].1 = acceptance, &[WrongBytes, InvalidResponse]);
 }
 
@@ -329,6 +358,8 @@ fn each_byte_of_a_play_has_its_own_deadline() {
         record.requests[0].controls = vec![(102.0, Control::Pause), (130.0, Control::Resume { position_s: 20.0 })];
         record.requests[0].events.insert(2, (130.1, Event::Booking { state: state.into() }));
         assert_rules(&record, expected);
+        record.requests[0].bodies[0].chunks = vec![(149.0, SIZE_BYTES)];
+        assert_rules(&record, &[]);
     }
 }
 
