@@ -73,7 +73,7 @@ fn check_request_with_faults(link_mbit_s: f64, faults: impl IntoIterator<Item = 
     let options = GeneratorOptions { clip_count: 1, min_clip_mb: 10.0, max_clip_mb: 10.0, demand: 0.0, ..demo };
     let (mut workload, directory) = (generate_workload(&options).unwrap(), tempfile::tempdir().unwrap());
     workload.scenario.tolerated_cell_outages = Some(1);
-    (workload.phones[0].link_mbit_s, workload.phones[0].link_rtt_ms) = (Some(link_mbit_s), Some(125.0));
+    (workload.phones[0].link_mbit_s, workload.phones[0].link_rtt_ms) = (Some(link_mbit_s), Some(500.0));
     workload.events = vec![Event { time_s: 0.0, kind: EventKind::Request { phone: 0, clip: 0 } }];
     workload.events.extend(faults);
     let (clip_id, hash, path) = (workload.clips[0].id.clone(), "hash".to_owned(), directory.path());
@@ -110,13 +110,26 @@ fn late_request_is_outside_only_if_its_link_could_not_carry_the_remainder_of_a_l
 }
 
 #[test]
-fn remainder_after_a_partial_loss_includes_what_the_radio_still_delivers() {
-    // The link has 16 s for all 10 MB, which needs 5 Mbit/s.
-    for kind in [EventKind::BusRate { cell: None, mbit_s: 1.0 }, EventKind::BusLoss { cell: None, loss: 0.5 }] {
-        for (link_mbit_s, is_outside) in [(4.9, true), (5.1, false)] {
-            let report = check_request_with_faults(link_mbit_s, [Event { time_s: 2.0, kind }], 25.0);
+fn remainder_omits_what_a_degraded_or_restored_radio_delivers() {
+    let set_rate = |time_s, mbit_s| Event { time_s, kind: EventKind::BusRate { cell: None, mbit_s } };
+    for faults in [
+        vec![set_rate(2.0, 1.0)],
+        vec![Event { time_s: 2.0, kind: EventKind::BusLoss { cell: None, loss: 0.5 } }],
+        vec![set_rate(2.0, 0.0), set_rate(10.0, 1e6)],
+    ] {
+        for (link_mbit_s, is_outside) in [(3.9, true), (4.1, false)] {
+            let report = check_request_with_faults(link_mbit_s, faults.clone(), 25.0);
             assert_eq!(report.are_late_requests_on_slow_links(), is_outside, "{report}");
         }
+    }
+}
+
+#[test]
+fn handshake_counts_only_if_it_outlasts_the_detection_of_the_loss() {
+    // The decision and the handshake end at 2 s, and the detection at 1.5 s. 8 MB in 17.5 s need 3.66 Mbit/s.
+    for (link_mbit_s, is_outside) in [(3.6, true), (3.7, false)] {
+        let report = check_request(link_mbit_s, Some(0.0), 25.0);
+        assert_eq!(report.are_late_requests_on_slow_links(), is_outside, "{report}");
     }
 }
 
@@ -133,12 +146,14 @@ fn link_carries_nothing_while_its_phone_is_paused() {
 }
 
 #[test]
-fn cell_has_lost_its_radio_only_if_no_sharer_is_running() {
+fn cell_has_lost_its_radio_only_if_no_sharer_runs_for_longer_than_a_stall() {
     let demo = GeneratorOptions::from_preset(Preset::Demo);
-    for (running_count, is_outside) in [(1, true), (100, false)] {
+    for (running_count, resume_s, is_outside) in [(1, 4.0, true), (100, 4.0, false), (1, 3.5, false)] {
         let pauses = (running_count..demo.cell_size as usize).map(|phone| EventKind::PhonePause { phone });
         let faults = pauses.chain([EventKind::OptOut { phone: 0 }]).map(|kind| Event { time_s: 2.0, kind });
-        let report = check_request_with_faults(3.9, faults, 25.0);
+        let phones = running_count..demo.cell_size as usize;
+        let resumptions = phones.map(|phone| Event { time_s: resume_s, kind: EventKind::PhoneResume { phone } });
+        let report = check_request_with_faults(3.9, faults.chain(resumptions), 25.0);
         assert_eq!(report.are_late_requests_on_slow_links(), is_outside, "{report}");
     }
 }

@@ -58,15 +58,6 @@ struct PhoneState {
     loss: Option<f64>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum RadioState {
-    Intact,
-    /// It has lost a part of its rate or of its frames.
-    Degraded,
-    /// It has no rate, or no sharer that is running.
-    Lost,
-}
-
 #[derive(Clone, Copy, Default)]
 struct CellState {
     phone_count: usize,
@@ -74,8 +65,6 @@ struct CellState {
     /// The sharers that are not suspended.
     running_sharer_count: usize,
     is_slow: bool,
-    /// Implies `is_slow`.
-    is_down: bool,
     is_lossy: bool,
 }
 
@@ -84,14 +73,8 @@ impl CellState {
         (share * self.phone_count as f64) as usize
     }
 
-    fn get_radio_state(&self) -> RadioState {
-        if self.is_down || self.running_sharer_count == 0 {
-            RadioState::Lost
-        } else if self.is_slow || self.is_lossy {
-            RadioState::Degraded
-        } else {
-            RadioState::Intact
-        }
+    fn has_lost_radio(&self) -> bool {
+        self.running_sharer_count == 0 || self.is_slow || self.is_lossy
     }
 
     fn has_failed(&self, min_sharer_share: f64) -> bool {
@@ -173,9 +156,7 @@ impl<'a> VenueState<'a> {
                     |event| matches!(event.kind, BusRate { cell: other, mbit_s } if other == cell && is_full_rate(mbit_s)),
                 );
                 let is_slow = !is_full_rate(mbit_s) && !is_stall;
-                for cell in &mut self.cells[get_indexes(cell)] {
-                    (cell.is_slow, cell.is_down) = (is_slow, is_slow && mbit_s == 0.0);
-                }
+                self.cells[get_indexes(cell)].iter_mut().for_each(|cell| cell.is_slow = is_slow);
             }
             CoordinatorCrash { .. } | CoordinatorPause { .. } => self.stopped_replica_count += 1,
             CoordinatorPartition { .. } => self.partitioned_replica_count += 1,
@@ -291,22 +272,26 @@ pub(super) struct ExcessHistory {
     venue: Timeline<Option<(f64, Excess)>>,
     /// The opt-outs and crashes that leave each cell with too few sharers.
     sharer_losses: Vec<Vec<(f64, Excess)>>,
-    radio_states: Vec<Timeline<RadioState>>,
+    /// The periods, each longer than a stall, in which a cell lacks a part of its radio or has no running sharer.
+    radio_losses: Vec<Vec<Range<f64>>>,
 }
 
 impl ExcessHistory {
     pub fn new(workload: &Workload) -> Self {
         let mut state = VenueState::new(workload);
         let (mut venue, mut sharer_losses) = (Timeline::new(None), vec![Vec::new(); state.cells.len()]);
-        let mut radio_states = Vec::from_iter(state.cells.iter().map(|cell| Timeline::new(cell.get_radio_state())));
+        let list_initial_loss = |cell: &CellState| Vec::from_iter(cell.has_lost_radio().then_some(f64::MIN..f64::MAX));
+        let mut radio_losses = Vec::from_iter(state.cells.iter().map(list_initial_loss));
         for (index, &event) in workload.events.iter().enumerate() {
             let (time_s, later_events) = (event.time_s, &workload.events[index + 1..]);
             venue.push(time_s, state.apply_event(event, later_events).map(|excess| (time_s, excess)));
             if later_events.first().is_none_or(|next| next.time_s > time_s) {
                 venue.push(time_s, state.find_venue_excess(time_s).map(|excess| (time_s, excess)));
-                for (timeline, cell) in radio_states.iter_mut().zip(&state.cells) {
-                    if timeline.get_value(time_s) != cell.get_radio_state() {
-                        timeline.push(time_s, cell.get_radio_state());
+                for (periods, cell) in radio_losses.iter_mut().zip(&state.cells) {
+                    match (periods.last_mut().filter(|period| period.end > time_s), cell.has_lost_radio()) {
+                        (Some(period), false) => period.end = time_s,
+                        (None, true) => periods.push(time_s..f64::MAX),
+                        _ => {}
                     }
                 }
             }
@@ -316,21 +301,18 @@ impl ExcessHistory {
                 sharer_losses[cell.0 as usize].extend(state.find_sharer_excess(cell).map(|excess| (time_s, excess)));
             }
         }
-        Self { venue, sharer_losses, radio_states }
+        let max_stall_s = workload.scenario.tolerated_stall_s + TIME_RESOLUTION_S;
+        radio_losses.iter_mut().for_each(|periods| periods.retain(|period| period.end - period.start > max_stall_s));
+        Self { venue, sharer_losses, radio_losses }
     }
 
-    /// Returns the first time in `period` at which a request's phone, which is in `cells`, has lost a part of its
-    /// radio, and whether the radio can deliver anything between then and `finish_s`.
-    pub fn find_radio_loss(&self, period: Range<f64>, finish_s: f64, cells: &Timeline<CellId>) -> Option<(f64, bool)> {
-        let Range { start: start_s, end: end_s } = period;
-        let get_states = |cell: CellId| &self.radio_states[cell.0 as usize];
-        let changes = cells.list_values(start_s, finish_s).flat_map(|cell| get_states(cell).list_change_times());
-        let times = changes.chain(cells.list_change_times()).chain([start_s]);
-        let times = Vec::from_iter(times.filter(|time_s| (start_s..finish_s).contains(time_s)));
-        let get_state = |time_s| get_states(cells.get_value(time_s)).get_value(time_s);
-        let loss_times = times.iter().copied().filter(|&time_s| get_state(time_s) != RadioState::Intact);
-        let loss_s = loss_times.reduce(f64::min).filter(|&time_s| time_s < end_s)?;
-        Some((loss_s, times.iter().any(|&time_s| time_s >= loss_s && get_state(time_s) != RadioState::Lost)))
+    /// Returns the first time in `period` at which a request's phone, which is in `cells`, has lost a part of its radio.
+    pub fn find_radio_loss(&self, period: Range<f64>, cells: &Timeline<CellId>) -> Option<f64> {
+        let get_losses = |cell: CellId| &self.radio_losses[cell.0 as usize];
+        let loss_times = cells.list_values(period.start, period.end).flat_map(get_losses).map(|loss| loss.start);
+        let times = loss_times.chain(cells.list_change_times()).chain([period.start]);
+        let is_lost = |time_s: &f64| get_losses(cells.get_value(*time_s)).iter().any(|loss| loss.contains(time_s));
+        times.filter(|time_s| period.contains(time_s) && is_lost(time_s)).reduce(f64::min)
     }
 
     /// Describes a limit that is exceeded between `start_s` and `end_s` for a request whose phone is in `cells`.

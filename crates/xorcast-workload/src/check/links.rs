@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
-use xorcast_proto::timing::HANDSHAKE_ROUND_TRIPS;
+use xorcast_proto::timing::{HANDSHAKE_ROUND_TRIPS, ORIGIN_IDLE_TIMEOUT};
 use xorcast_proto::to_bytes_per_second;
 
 use super::requests::RequestSummary;
@@ -47,17 +47,17 @@ pub(super) fn exceeds_link<'a>(
     workload: &Workload,
     late: &RequestSummary,
     loss_s: f64,
-    can_radio_deliver: bool,
     pauses: &[Range<f64>],
     requests: impl Iterator<Item = (&'a RequestSummary<'a>, u64)>,
 ) -> bool {
     let Some(mbit_s) = workload.phones[late.phone].link_mbit_s else { return false };
+    let requests = Vec::from_iter(requests);
     let is_due = |other: &RequestSummary| {
         other.start_s + workload.scenario.deadline_s <= late.due_s && other.record.finished_at_s > Some(loss_s)
     };
-    // The records have no time for each byte, so the remainder is the smaller of two upper bounds. The origin's bytes
-    // are one only if the radio has delivered nothing since the loss.
-    let count_remaining_bytes = |(summary, readable_bytes): (&RequestSummary, u64)| {
+    // The records have no time for each byte, so the remainder is the smaller of two upper bounds. What the bus has
+    // delivered is no part of it.
+    let count_remaining_bytes = |&(summary, readable_bytes): &(&RequestSummary, u64)| {
         let size_bytes = workload.get_rendition_size(summary.clip, summary.record.rendition) as f64;
         let bytes = summary.record.get_source_bytes();
         let due_bytes = if summary.play.is_some() && summary.due_s != late.due_s {
@@ -68,17 +68,24 @@ pub(super) fn exceeds_link<'a>(
         };
         let uncached_share = (1.0 - bytes.cache as f64 / size_bytes).max(0.0);
         let unreadable_bytes = (due_bytes - readable_bytes as f64).max(0.0) * uncached_share;
-        if can_radio_deliver || summary.is_abandoned && summary.play.is_some() {
-            unreadable_bytes
-        } else {
-            unreadable_bytes.min(bytes.origin as f64)
-        }
+        // A play that its fan has left can lack bytes of any source.
+        unreadable_bytes.min((bytes.origin as f64).max(due_bytes * uncached_share - (bytes.xor + bytes.plain) as f64))
     };
     let due_requests = requests
+        .iter()
         .filter(|(other, _)| (other.record.outcome == Outcome::Completed || other.play.is_some()) && is_due(other));
-    // Until a stall has lasted `tolerated_stall_s`, nothing shows that the radio is lost. The phone then connects.
-    let network_time_s = f64::from(HANDSHAKE_ROUND_TRIPS + 1) * workload.get_round_trip_s(late.phone);
-    let first_byte_s = loss_s + workload.scenario.tolerated_stall_s + network_time_s;
+    let has_connected = |(other, _): &(&RequestSummary, u64)| {
+        let idle_s = other.record.finished_at_s.map_or(0.0, |finish_s| late.start_s - finish_s);
+        other.start_s < late.start_s
+            && other.record.get_source_bytes().origin > 0
+            && idle_s < ORIGIN_IDLE_TIMEOUT.as_secs_f64()
+    };
+    // A phone can connect from its acceptance on, unless an earlier request has left it a connection.
+    let round_trip_s = workload.get_round_trip_s(late.phone);
+    let handshake_count = if requests.iter().any(has_connected) { 0 } else { HANDSHAKE_ROUND_TRIPS };
+    let connected_s = late.start_s + f64::from(1 + handshake_count) * round_trip_s;
+    // Until a stall has lasted `tolerated_stall_s`, nothing shows that the radio is lost.
+    let first_byte_s = connected_s.max(loss_s + workload.scenario.tolerated_stall_s) + round_trip_s;
     // A paused phone reads nothing. A longer pause extends the deadline instead.
     let overlaps = pauses.iter().map(|pause| (pause.end.min(late.due_s) - pause.start.max(first_byte_s)).max(0.0));
     let paused_s = overlaps.sum::<f64>().min(workload.scenario.tolerated_stall_s);

@@ -156,8 +156,8 @@ pub(super) fn check_requests<'a>(
         {
             // A venue without a bus has no radio to lose.
             let finish_s = record.finished_at_s.filter(|_| workload.scenario.bus_mbit_s > 0.0).unwrap_or(start_s);
-            let radio_loss = history.find_radio_loss(start_s..due_s, finish_s, &cells[phone]);
-            let link_excess = radio_loss.filter(|&(loss_s, can_radio_deliver)| {
+            let radio_loss = history.find_radio_loss(start_s..due_s.min(finish_s), &cells[phone]);
+            let link_excess = radio_loss.filter(|&loss_s| {
                 let count_readable_bytes = |index| {
                     let rows = progress.get(&index).into_iter().flatten();
                     rows.take_while(|row| row.0 <= loss_s).last().map_or(0, |row| row.1)
@@ -165,10 +165,10 @@ pub(super) fn check_requests<'a>(
                 let requests = summaries.iter().enumerate().filter(|(_, other)| other.phone == phone);
                 let requests = requests.map(|(index, other)| (other, count_readable_bytes(index)));
                 let own_pauses = pauses.get(&phone).map_or(&[][..], Vec::as_slice);
-                exceeds_link(workload, late, loss_s, can_radio_deliver, own_pauses, requests)
+                exceeds_link(workload, late, loss_s, own_pauses, requests)
             });
             verdict.slow_link_count += u64::from(link_excess.is_some());
-            let describe = |(loss_s, _)| format!("at {loss_s:.1} s, a phone whose link is too slow loses its radio");
+            let describe = |loss_s| format!("at {loss_s:.1} s, a phone whose link is too slow loses its radio");
             let overload =
                 overloads.as_ref().and_then(|overloads| overloads.describe_overload(late, radio_loss.is_some()));
             verdict.full_channel_count += u64::from(overload.is_some() && link_excess.is_none());
