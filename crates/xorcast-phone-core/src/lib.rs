@@ -34,5 +34,5 @@ pub use assembly::{ClipAssembler, SegmentPieces, has_clip_hash};
 pub use decode_rate::measure_decode_rate;
 pub use interface::*;
 pub use job::{Job, JobResult, JobWorkspace};
-pub use phone::{LONG_PAUSE, Phone};
+pub use phone::{LONG_PAUSE, OverdueSymbols, Phone};
 pub use storage::*;

@@ -99,6 +99,15 @@ define_records! {
         readable_bytes: u64,
     }
 
+    /// The due bytes of a request or play at a deadline that it has missed, recorded by the phone. The file is optional.
+    OverdueRecord in "overdue.csv" {
+        request_index: usize,
+        time_s: f64,
+        missing_bytes: u64,
+        /// Those that had come from an origin.
+        origin_bytes: u64,
+    }
+
     /// A `seek` event of an accepted request, recorded by the client. The file is optional, in any order.
     SeekRecord in "seeks.csv" {
         request_index: usize,

@@ -69,6 +69,15 @@ fn check_request(link_mbit_s: f64, outage_s: Option<f64>, finish_s: f64) -> Repo
 }
 
 fn check_request_with_faults(link_mbit_s: f64, faults: impl IntoIterator<Item = Event>, finish_s: f64) -> Report {
+    check_request_with_records(link_mbit_s, faults, finish_s, &[])
+}
+
+fn check_request_with_records(
+    link_mbit_s: f64,
+    faults: impl IntoIterator<Item = Event>,
+    finish_s: f64,
+    overdue_records: &[OverdueRecord],
+) -> Report {
     let demo = GeneratorOptions::from_preset(Preset::Demo);
     let options = GeneratorOptions { clip_count: 1, min_clip_mb: 10.0, max_clip_mb: 10.0, demand: 0.0, ..demo };
     let (mut workload, directory) = (generate_workload(&options).unwrap(), tempfile::tempdir().unwrap());
@@ -91,6 +100,7 @@ fn check_request_with_faults(link_mbit_s: f64, faults: impl IntoIterator<Item = 
     let version = VersionRecord { clip_id, version: 1, size_bytes, hash, published_at_s: None, rendition };
     write_records(path, &workload.phone_labels, &[record]).unwrap();
     write_records(path, &workload.phone_labels, &[version]).unwrap();
+    write_records(path, &workload.phone_labels, overdue_records).unwrap();
     write_records::<OriginRecord>(path, &workload.phone_labels, &[]).unwrap();
     write_report(&workload, Scheme::Coded, path, 0.into()).unwrap()
 }
@@ -121,6 +131,19 @@ fn remainder_omits_what_a_degraded_or_restored_radio_delivers() {
             let report = check_request_with_faults(link_mbit_s, faults.clone(), 25.0);
             assert_eq!(report.are_late_requests_on_slow_links(), is_outside, "{report}");
         }
+    }
+}
+
+#[test]
+fn remainder_is_what_the_bus_had_not_delivered_at_the_deadline() {
+    // The link of 4 Mbit/s carries 8 MB in time.
+    let outage = Event { time_s: 2.0, kind: EventKind::BusRate { cell: None, mbit_s: 0.0 } };
+    for (missing_bytes, origin_bytes, is_outside) in
+        [(3_100_000, 5_000_000, true), (2_900_000, 5_000_000, false), (8_100_000, 0, true), (7_900_000, 0, false)]
+    {
+        let record = OverdueRecord { request_index: 0, time_s: 20.0, missing_bytes, origin_bytes };
+        let report = check_request_with_records(4.0, [outage], 25.0, &[record]);
+        assert_eq!(report.are_late_requests_on_slow_links(), is_outside, "{report}");
     }
 }
 

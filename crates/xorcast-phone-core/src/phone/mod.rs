@@ -7,6 +7,7 @@ mod downloads;
 mod fetches;
 mod job_results;
 mod link_measurement;
+mod overdue;
 mod own_fetches;
 mod pieces;
 mod plays;
@@ -28,6 +29,7 @@ use xorcast_radio_core::RadioEvent;
 
 use self::control::PlannerLink;
 use self::delayed_orders::DelayedOrder;
+pub use self::overdue::OverdueSymbols;
 use self::pieces::RetainedPieces;
 pub use self::plays::LONG_PAUSE;
 use self::receive::SideInformation;

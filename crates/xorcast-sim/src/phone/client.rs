@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use xorcast_coding::{format_hash, hash_bytes};
-use xorcast_phone_core::{Buffer, ClipVersion, CompletedClip, RequestEvent};
+use xorcast_phone_core::{Buffer, ClipVersion, CompletedClip, Phone, RequestEvent};
 use xorcast_proto::{PhoneId, RequestSerial, SourceBytes, Timestamp};
-use xorcast_workload::{Outcome, RequestRecord, SeekLog};
+use xorcast_workload::{Outcome, OverdueRecord, RequestRecord, SeekLog};
 
 use crate::context::{Context, to_seconds};
 use crate::runtime::Runtime;
@@ -27,6 +27,10 @@ pub(crate) struct ClientRequest {
     /// The time and the nominal length of each readable prefix.
     pub progress: Vec<(f64, u64)>,
     pub seeks: SeekLog,
+    /// Their `request_index` is not known yet.
+    pub overdue_records: Vec<OverdueRecord>,
+    /// The deadline of the last of those.
+    missed_deadline: Timestamp,
     /// Index into the workload's clips.
     clip: usize,
     is_play: bool,
@@ -157,6 +161,24 @@ impl Client {
     /// Returns the position to which the player of an open request has jumped, if any.
     pub fn get_position(&self, context: &Context, serial: RequestSerial) -> Option<Duration> {
         self.open_requests.iter().find(|request| request.serial == serial)?.get_position(context)
+    }
+
+    /// Records each deadline that has passed since the last call, and returns the next one.
+    pub fn record_missed_deadlines(&mut self, context: &Context, now: Timestamp, phone: &Phone) -> Option<Timestamp> {
+        let record_request = |request: &mut ClientRequest| {
+            let deadline = phone.get_next_deadline(request.serial).filter(|&time| time > request.missed_deadline)?;
+            if deadline > now {
+                return Some(deadline);
+            }
+            let symbols = phone.count_overdue_symbols(now, request.serial)?;
+            let [missing_bytes, origin_bytes] = [symbols.missing_count, symbols.origin_count]
+                .map(|count| count * u64::from(context.parameters.geometry.symbol_bytes));
+            let record = OverdueRecord { request_index: 0, time_s: to_seconds(now), missing_bytes, origin_bytes };
+            request.overdue_records.push(record);
+            request.missed_deadline = deadline;
+            None
+        };
+        self.open_requests.iter_mut().filter_map(record_request).min()
     }
 
     pub fn count_accepted_requests(&self) -> usize {

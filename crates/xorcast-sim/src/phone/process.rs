@@ -111,7 +111,9 @@ impl PhoneNode {
         }
         self.scheduled_timeout = None;
         let Some(process) = &self.process else { return };
-        let timeout = process.phone.next_timeout().into_iter().chain(self.placement.machine.next_timeout()).min();
+        let deadline = self.client.record_missed_deadlines(runtime.context, now, &process.phone);
+        let timeouts = [process.phone.next_timeout(), self.placement.machine.next_timeout(), deadline];
+        let timeout = timeouts.into_iter().flatten().min();
         self.schedule_timeout(timeout.map(|time| time.max(now + TIMER_RESOLUTION)), runtime);
     }
 

@@ -8,14 +8,17 @@ use xorcast_proto::{CellId, Rendition};
 
 use super::Promise::{ConsistentRecords, Deadline, Integrity, NoSilentDrop};
 use super::envelope::ExcessHistory;
-use super::links::exceeds_link;
+use super::links::{InterruptedRequest, exceeds_link};
 use super::playback::{compute_playback_start_s, is_progress_valid, read_progress};
 use super::plays::{PlayEvents, PlaySummary, check_play};
 use super::replay::ReplayHistory;
 use super::versions::{check_versions, get_publish_time_s};
 use super::{EVENT_TOLERANCE_S, Findings, Promise, TIME_RESOLUTION_S};
 use crate::timeline::Timeline;
-use crate::{EventKind, Outcome, RequestRecord, VersionRecord, Workload, WorkloadError, read_records};
+use crate::{
+    EventKind, Outcome, OverdueRecord, RequestRecord, VersionRecord, Workload, WorkloadError, read_records,
+    visit_records,
+};
 
 pub(crate) const MAX_REFUSAL_DELAY_S: f64 = 3.0 + EVENT_TOLERANCE_S;
 /// A smaller `tolerated_stall_s` does not loosen the check.
@@ -148,6 +151,8 @@ pub(super) fn check_requests<'a>(
     };
     let summaries: Vec<_> = workload.list_requests().zip(records).enumerate().map(summarize).collect();
     if !late_requests.is_empty() {
+        let mut overdue_records: FxHashMap<_, Vec<OverdueRecord>> = FxHashMap::default();
+        visit_records(directory, |row: OverdueRecord| overdue_records.entry(row.request_index).or_default().push(row))?;
         let history = ExcessHistory::new(workload);
         let overloads = workload.has_channels().then(|| super::channels::ChannelOverloads::new(workload, &summaries));
         let (verdict, mut excesses) = (&mut findings.0[Deadline as usize], Vec::new());
@@ -163,9 +168,13 @@ pub(super) fn check_requests<'a>(
                     rows.take_while(|row| row.0 <= loss_s).last().map_or(0, |row| row.1)
                 };
                 let requests = summaries.iter().enumerate().filter(|(_, other)| other.phone == phone);
-                let requests = requests.map(|(index, other)| (other, count_readable_bytes(index)));
+                let requests = Vec::from_iter(requests.map(|(index, summary)| InterruptedRequest {
+                    summary,
+                    readable_bytes: count_readable_bytes(index),
+                    overdue_records: overdue_records.get(&index).map_or(&[], Vec::as_slice),
+                }));
                 let own_pauses = pauses.get(&phone).map_or(&[][..], Vec::as_slice);
-                exceeds_link(workload, late, loss_s, own_pauses, requests)
+                exceeds_link(workload, late, loss_s, own_pauses, &requests)
             });
             verdict.slow_link_count += u64::from(link_excess.is_some());
             let describe = |loss_s| format!("at {loss_s:.1} s, a phone whose link is too slow loses its radio");
