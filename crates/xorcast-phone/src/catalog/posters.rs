@@ -296,18 +296,34 @@ mod tests {
     /// journal/bugs/posters-delay-accepted-request.md
     #[tokio::test]
     async fn posters_leave_the_link_to_an_accepted_request() {
+        assert!(!are_all_posters_fetched(true).await, "the posters have taken the link from an accepted request");
+    }
+
+    /// Until its first bytes have measured the link, a fetch can be waiting at a busy origin, so the first poster starts.
+    #[tokio::test]
+    async fn posters_leave_a_link_that_was_not_measured_to_an_accepted_request() {
+        assert!(!are_all_posters_fetched(false).await, "the posters have taken the link from an accepted request");
+    }
+
+    /// Unless the link `is_measured`, the fetch's first bytes arrive with the first poster.
+    async fn are_all_posters_fetched(is_measured: bool) -> bool {
         const POSTER_COUNT: usize = 16;
         let (directory, data) = (tempfile::tempdir().unwrap(), Bytes::from(vec![0; MAX_POSTER_BYTES]));
         let driver = start_fetch(directory.path(), POSTER_COUNT * data.len()).await;
         // The clip needs 12 s of this link.
-        driver.update_delivery(|delivery, now, outputs| {
-            delivery.record_transfer(now, (POSTER_COUNT * data.len()) as u64, Duration::from_secs(12), outputs)
-        });
+        let record_transfer = || {
+            driver.update_delivery(|delivery, now, outputs| {
+                delivery.record_transfer(now, (POSTER_COUNT * data.len()) as u64, Duration::from_secs(12), outputs)
+            })
+        };
+        is_measured.then(record_transfer);
+        let mut has_answered = false;
         let catalog = &driver.catalog;
         let poster = ListedPoster { hash: hash_bytes(&data), size_bytes: data.len() as u32, ..POSTER };
         let mut reader = connect_replica(catalog);
         let answer_requests = async {
             while reader.receive::<PhoneMessage>().await.is_ok() {
+                (!std::mem::replace(&mut has_answered, true) && !is_measured).then(record_transfer);
                 catalog.0.poster_requests.complete_requests(poster.hash, Some(data.clone()));
             }
         };
@@ -317,6 +333,7 @@ mod tests {
             result = tokio::time::timeout(Duration::from_secs(15), fetch_posters) => matches!(result, Ok(Ok(_))),
             () = answer_requests => panic!("the replica's connection has ended"),
         };
-        assert!(!are_all_fetched, "the posters have taken the link from an accepted request");
+        assert!(has_answered, "expected a request for a poster");
+        are_all_fetched
     }
 }
