@@ -314,7 +314,8 @@ impl Cell {
     /// Updates the pieces that the sharers hold. Returns the probability that a sharer survives the tolerated loss.
     pub fn refresh_availability(&mut self, now: Timestamp) -> f64 {
         let sharer_count = self.phones.count_sharers();
-        let survival_probability = self.envelope.get_survival_probability(self.phones.phone_count(), sharer_count);
+        let survival_probability =
+            self.envelope.get_survival_probability(self.phones.estimate_running_count(), sharer_count);
         for (_, clip) in &mut self.clips {
             clip.refresh_availability(now, &self.phones, sharer_count, survival_probability);
         }

@@ -23,6 +23,9 @@ const MIN_EXCLUSION_DURATION: Duration = Duration::from_secs(1);
 const RELAY_BACKOFF: Duration = Duration::from_secs(30);
 /// The frames of a sender whose round trip exceeds the cell's median by more arrive after they have counted as lost.
 const MAX_EXTRA_ROUND_TRIP: Duration = Duration::from_millis(250);
+/// A consenting phone that has had no lease for this long is suspended, and not part of a recent sharer loss.
+/// Its replica disconnects it at about the same time.
+const MIN_DORMANT_TIME: Duration = Duration::from_secs(30);
 const QUANTILE_INTERVAL: Duration = Duration::from_millis(250);
 /// With fewer measured links, the quantiles of the rates are lower in proportion.
 const MIN_RATE_SAMPLES: usize = 10;
@@ -71,6 +74,8 @@ pub struct PhoneTable {
     median_round_trip: Duration,
     /// The lowest decile and the lowest percentile of the measured rates, at the same time.
     slow_downlink_rates: Option<[u64; 2]>,
+    /// The share of the consenting phones that are not dormant, at the same time.
+    running_share: f64,
     quantiles_updated_at: Timestamp,
     /// When this planner issued its first grant, which measures a link.
     pub first_granted_at: Option<Timestamp>,
@@ -91,6 +96,7 @@ impl Default for PhoneTable {
             round_trip: Duration::ZERO,
             median_round_trip: Duration::ZERO,
             slow_downlink_rates: None,
+            running_share: 1.0,
             quantiles_updated_at: Timestamp(0),
             first_granted_at: None,
         }
@@ -116,6 +122,11 @@ impl PhoneTable {
 
     pub fn phone_count(&self) -> usize {
         self.phones.len()
+    }
+
+    /// Returns the phones whose apps run. Only a consenting phone shows that, so the others count in proportion.
+    pub fn estimate_running_count(&self) -> usize {
+        ((self.running_share * self.phones.len() as f64).round() as usize).max(self.count_sharers())
     }
 
     pub fn get_sharers(&self) -> &[u64] {
@@ -244,6 +255,10 @@ impl PhoneTable {
         let sample_count = rates.len().min(MIN_RATE_SAMPLES) as u64;
         let get_rate = |index| *rates.select_nth_unstable(index).1 / MIN_RATE_SAMPLES as u64 * sample_count;
         self.slow_downlink_rates = (sample_count > 0).then(|| indexes.map(get_rate));
+        let consenting = self.phones.iter().filter(|(_, phone)| phone.is_consenting);
+        let is_dormant = |(_, phone): &(_, &Phone)| now - phone.lease_expires_at > MIN_DORMANT_TIME;
+        let dormant_count = consenting.clone().filter(is_dormant).count() * usize::from(self.are_leases_required);
+        self.running_share = 1.0 - dormant_count as f64 / consenting.count().max(1) as f64;
         let mut round_trips = Vec::from_iter(self.phones.iter().map(|(_, phone)| phone.round_trip));
         let median = *round_trips.select_nth_unstable(self.phones.len() / 2).1;
         let min_limit = median.min(self.median_round_trip) + MAX_EXTRA_ROUND_TRIP;
