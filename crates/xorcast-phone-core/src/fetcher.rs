@@ -20,6 +20,10 @@ const RETRY_DELAY: Duration = Duration::from_millis(40);
 const FAILOVER_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Limit on the doubled [`FAILOVER_TIMEOUT`].
 const MAX_FAILOVER_TIMEOUT: Duration = Duration::from_secs(24);
+/// A timeout that is handled this late follows a stall of the process, during which a response may have arrived unread.
+const MIN_STALL: Duration = Duration::from_millis(250);
+/// The time to read such a response.
+const BACKLOG_READ_TIME: Duration = Duration::from_millis(20);
 /// A doubled [`FAILOVER_TIMEOUT`] applies for this long.
 const BACKOFF_LIFETIME: Duration = Duration::from_secs(120);
 /// A phone on a channel reports what it has received at this interval.
@@ -59,6 +63,8 @@ pub(crate) struct Fetch {
     pub has_timed_out: bool,
     /// Whether the phone had no download of `content` when the fetch started.
     pub is_for_other_phones: bool,
+    /// Whether a former planner has granted it, so that the current one does not know its pieces.
+    pub is_inherited: bool,
     authorization: Box<FetchAuthorization>,
     /// At most one for each origin.
     attempts: Vec<Attempt>,
@@ -81,6 +87,7 @@ impl Fetch {
             query,
             has_timed_out: false,
             is_for_other_phones: false,
+            is_inherited: false,
             authorization: Box::new(authorization),
             attempts: Vec::new(),
             origin: 0,
@@ -147,6 +154,8 @@ pub(crate) struct Fetcher {
     abandoned_id: Option<FetchId>,
     /// The doubled [`FAILOVER_TIMEOUT`], and when it expires.
     backoff: (Duration, Timestamp),
+    /// Whether the last overdue timeouts were deferred. A process that is always late must still fail over.
+    are_timeouts_deferred: bool,
 }
 
 impl Fetcher {
@@ -164,6 +173,7 @@ impl Fetcher {
             last_id: 0,
             abandoned_id: None,
             backoff: Default::default(),
+            are_timeouts_deferred: false,
         }
     }
 
@@ -279,7 +289,7 @@ impl Fetcher {
         outputs: &mut Vec<Output>,
     ) -> Option<usize> {
         let (id, is_rejection) = (response.get_fetch_id(), matches!(response, OriginResponse::Rejected { .. }));
-        self.last_response = Some((origin, now));
+        (self.last_response, self.are_timeouts_deferred) = (Some((origin, now)), false);
         let mut answered_index = None;
         for (index, fetch) in self.fetches.iter_mut().enumerate() {
             let Some(attempt) = fetch.attempts.iter_mut().find(|attempt| attempt.origin == origin) else { continue };
@@ -371,6 +381,12 @@ impl Fetcher {
 
     pub fn handle_timeout(&mut self, now: Timestamp, outputs: &mut Vec<Output>) -> Vec<Fetch> {
         let mut ended = Vec::new();
+        let Some(timeout) = self.get_timeout().filter(|&timeout| timeout <= now) else { return ended };
+        // A second origin would send the same pieces, and a slow link would have to carry both copies.
+        self.are_timeouts_deferred = !self.are_timeouts_deferred && now - timeout >= MIN_STALL;
+        for fetch in self.fetches.iter_mut().filter(|fetch| self.are_timeouts_deferred && !fetch.is_delayed) {
+            fetch.timeout_at = fetch.timeout_at.max(now + BACKLOG_READ_TIME);
+        }
         while let Some(index) = self.fetches.iter().position(|fetch| fetch.timeout_at <= now) {
             let Fetch { origin, is_delayed, .. } = self.fetches[index];
             if is_delayed {
@@ -384,6 +400,13 @@ impl Fetcher {
             ended.extend(self.leave_origin(now, origin, outputs));
         }
         ended
+    }
+
+    /// Makes the planned fetches for which `is_kept` is true the phone's own.
+    pub fn inherit_fetches(&mut self, is_kept: impl Fn(&Fetch) -> bool) {
+        for fetch in self.fetches.iter_mut().filter(|fetch| fetch.get_grant().is_some() && is_kept(fetch)) {
+            (fetch.purpose, fetch.is_inherited) = (Purpose::Own, true);
+        }
     }
 
     pub fn cancel_fetches(&mut self, is_cancelled: impl Fn(&Fetch) -> bool, outputs: &mut Vec<Output>) -> Vec<Fetch> {

@@ -178,7 +178,8 @@ impl GrantIssuer {
         let link = cell.get_link(phone);
         let window = match link.piece_rate {
             _ if work.is_link_bound => link.get_saturating_window(),
-            None if work.is_link_required => return count,
+            // A phone that has lost its radio has deadline work too, which must not wait behind this on a slow link.
+            None if work.is_link_required && !cell.is_on_bus(&cell.requests[work.part.request]) => return count,
             // Even the slowest link advances a request that has nothing else.
             _ if work.is_link_required || work.class == Class::Deadline => link.get_window(work.class).max(2.0),
             _ => link.get_window(work.class),

@@ -44,6 +44,8 @@ pub const PREEMPTIBLE_LIFETIME: Duration = Duration::from_millis(1200);
 pub const OUTCOME_TIME_S: f64 = PREEMPTIBLE_LIFETIME.as_secs_f64() + GRANT_TIME_S;
 /// Grants are signed and wake a phone, so few have fewer pieces than this.
 pub const MIN_GRANT_PIECES: f64 = 8.0;
+/// A grant that only measures a link. A phone needs two pieces after its first read.
+pub const PROBE_PIECES: f64 = 3.0;
 /// The pieces that a sharer loss would leave to the origin may exceed their even pace by this factor.
 const MAX_PACE_LAG: f64 = 1.6;
 /// A smaller difference of two piece counts is no work.
@@ -103,6 +105,23 @@ pub struct OriginWork {
 }
 
 impl OriginWork {
+    /// Returns direct work for `demand` that adds nothing to the pace of its class.
+    fn new(demand: &Demand, class: Class, piece_count: f64, time_left_s: f64) -> Self {
+        Self {
+            part: demand.into(),
+            class,
+            piece_count,
+            is_relayed: false,
+            is_shortfall: demand.shortfall > 0.0,
+            is_link_required: false,
+            is_link_bound: false,
+            is_starting_playback: false,
+            time_left_s,
+            airtime_s: 0.0,
+            total_count: 0.0,
+        }
+    }
+
     /// Returns the constant rate that finishes this and all earlier work of the class in time.
     pub fn get_needed_rate(&self) -> f64 {
         self.total_count / get_usable_time_s(self.time_left_s).max(GRANT_TIME_S)
@@ -158,6 +177,7 @@ impl CellSchedule {
         let (origin_demands, origin_counts): (Vec<_>, Vec<_>) =
             demands.iter().zip(overflow_counts.clone()).map(add_unconfirmed_pieces).unzip();
         let mut origin_work = list_origin_work(conditions, Class::Deadline, &origin_demands, origin_counts.into_iter());
+        add_undeliverable_work(&mut origin_work, works.iter().zip(&demands));
         extend_link_bound_work(cell, &mut origin_work);
         // Larger work, or any at an origin without slack, would delay the cell's grants for earlier deadlines.
         let max_startup_count = f64::from(origin_load == OriginLoad::Slack) * envelope.origin_share_rate * GRANT_TIME_S;
@@ -273,19 +293,9 @@ fn list_probes(demands: &[Demand], is_bus_loaded: bool) -> impl Iterator<Item = 
     group_by_request(&demands).into_iter().filter_map(move |parts| {
         let last = parts.last().filter(|last| last.is_reachable && last.link_deficit > 0.0)?;
         let is_needed = is_bus_loaded || parts.iter().any(|part| part.shortfall_after_loss > 0.0);
-        (is_needed && last.piece_count >= MIN_GRANT_PIECES).then_some(OriginWork {
-            part: last.into(),
-            class: if last.shortfall > 0.0 { Class::Playback } else { Class::Spare },
-            piece_count: MIN_GRANT_PIECES,
-            is_relayed: false,
-            is_shortfall: last.shortfall > 0.0,
-            is_link_required: false,
-            is_link_bound: false,
-            is_starting_playback: false,
-            time_left_s: OUTCOME_TIME_S,
-            airtime_s: 0.0,
-            total_count: 0.0,
-        })
+        let class = if last.shortfall > 0.0 { Class::Playback } else { Class::Spare };
+        let work = OriginWork::new(last, class, PROBE_PIECES, OUTCOME_TIME_S);
+        (is_needed && last.piece_count >= MIN_GRANT_PIECES).then_some(work)
     })
 }
 
@@ -342,6 +352,26 @@ fn list_origin_work(
     works
 }
 
+/// Offers each measured link all that the bus has no time for. The link's window limits the grants, so it carries more
+/// than the share that the schedule counts on. `schedule` and `works` are in deadline order.
+fn add_undeliverable_work<'a>(works: &mut Vec<OriginWork>, schedule: impl Iterator<Item = (&'a Work, &'a Demand)>) {
+    let mut position = 0;
+    for (work, demand) in schedule {
+        let part = Part::from(demand);
+        position += works[position..].iter().take_while(|other| other.part == part).count();
+        let added_count = work.overflow_count - count_deliverable_overflow((work, demand));
+        if added_count < 1.0 || !demand.is_reachable {
+            continue;
+        }
+        if !works[..position].last().is_some_and(|last| last.part == part && !last.is_relayed) {
+            works.insert(position, OriginWork::new(demand, Class::Deadline, 0.0, demand.time_left_s));
+            position += 1;
+        }
+        let direct = &mut works[position - 1];
+        (direct.piece_count, direct.is_link_bound) = (direct.piece_count + added_count, true);
+    }
+}
+
 /// Marks all direct work of a phone as link-bound if some is, so that its requests use the link in deadline order.
 /// After the loss of a radio, so does that of a link that is unmeasured or needs half of its time, because a takeover
 /// or a busy origin could take the remainder.
@@ -384,19 +414,7 @@ fn list_costly_work(cell: &Cell, demands: &[Demand]) -> impl Iterator<Item = Ori
         let (request, part) = (&cell.requests[demand.request], Part::from(demand));
         let piece_count = cell.count_exclusive_pieces(part);
         let value = demand.airtime_price / demand.delivery_ratio / (1.0 + cell.clips[request.clip].expected_overlap);
-        let work = OriginWork {
-            part,
-            class: Class::Spare,
-            piece_count,
-            is_relayed: false,
-            is_shortfall: false,
-            is_link_required: false,
-            is_link_bound: false,
-            is_starting_playback: false,
-            time_left_s: f64::INFINITY,
-            airtime_s: 0.0,
-            total_count: 0.0,
-        };
+        let work = OriginWork::new(demand, Class::Spare, piece_count, f64::INFINITY);
         (piece_count >= MIN_GRANT_PIECES).then_some((value, work))
     };
     let demands = demands.iter().filter(|demand| demand.shortfall == 0.0 && demand.due_in_s > 2.0 * OUTCOME_TIME_S);

@@ -99,6 +99,17 @@ fn fault_of_a_cell_makes_no_request_late_on_unequal_links() {
     });
 }
 
+/// journal/bugs/slow-links-with-cell-fault.md
+#[test]
+fn slow_link_stays_busy_after_a_fault_of_its_cell() {
+    [16000073, 16000139, 16000144, 16000197].into_par_iter().for_each(|seed| {
+        let options = GeneratorOptions::from_seeded_preset(Preset::RandomLinks, seed);
+        if let Some(report) = test_fault_schedule(&options, true).unwrap() {
+            panic!("seed {seed}:\n{report}");
+        }
+    });
+}
+
 /// journal/bugs/first-measurements-overbook-bus.md
 #[test]
 #[should_panic(expected = "known bug: the first measurements overbook the bus")]

@@ -243,8 +243,7 @@ impl Phone {
         let is_new_planner = self.link.epoch != Some(epoch);
         if is_new_planner {
             self.link.planner_clock = PlannerClock::default();
-            // The new planner knows nothing of these grants, and would grant the same pieces again.
-            self.cancel_fetches(now, |fetch| fetch.get_grant().is_some(), outputs);
+            self.end_former_grants(now, outputs);
         }
         (self.link.epoch, self.link.progress_pace) = (Some(epoch), ProgressPace::Normal);
         self.send_status(replica, outputs);

@@ -1,5 +1,7 @@
 //! Passes the origins' responses to what each fetch is for, and reports the ends of planned fetches.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use xorcast_proto::{
     ContentId, FetchAuthorization, FetchQuery, FetchRejection, Grant, Hash, OriginResponse, PerSegment, PhoneMessage,
@@ -14,6 +16,8 @@ use crate::{DownloadError, OriginIndex, Output};
 
 /// A grant that arrives while this many fetches are open ends at once, with no pieces.
 const MAX_OPEN_FETCHES: usize = 256;
+/// A takeover cancels a rescue only if its pieces take the link for at most this long.
+const MAX_DISCARDED_LINK_TIME: Duration = Duration::from_millis(100);
 
 impl Phone {
     pub fn handle_origin_response(
@@ -103,6 +107,19 @@ impl Phone {
         } else {
             self.end_fetches(now, [fetch], outputs);
         }
+    }
+
+    /// Cancels the grants that a new planner does not know. A slow link keeps its rescues, because their pieces are in
+    /// transit and would occupy it anyway. The reports list those as held, so that the planner grants others.
+    pub(super) fn end_former_grants(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {
+        let max_count = self.count_link_pieces(MAX_DISCARDED_LINK_TIME).unwrap_or(u32::MAX) as usize;
+        let contents = Vec::from_iter(self.downloads.iter().map(|download| download.content));
+        self.fetcher.inherit_fetches(|fetch| {
+            fetch.get_grant().is_some_and(|grant| grant.priority == Priority::Rescue)
+                && fetch.list_remaining_pieces().len() > max_count
+                && contents.contains(&fetch.content)
+        });
+        self.cancel_fetches(now, |fetch| fetch.get_grant().is_some(), outputs);
     }
 
     pub(super) fn cancel_fetches(

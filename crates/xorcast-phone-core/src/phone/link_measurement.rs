@@ -48,6 +48,12 @@ impl Phone {
         }
     }
 
+    /// Returns the whole pieces that the link carries in `duration`, if it has been measured.
+    pub(super) fn count_link_pieces(&self, duration: Duration) -> Option<u32> {
+        let piece_bytes = self.config.to_nominal_bytes(self.config.geometry.piece_bytes());
+        Some((self.link_meter.get_bytes_per_second()? as f64 * duration.as_secs_f64() / piece_bytes as f64) as u32)
+    }
+
     pub(super) fn remove_expired_rate(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {
         if self.link_meter.remove_expired_rate(now) {
             self.send_status_to_planner(outputs);

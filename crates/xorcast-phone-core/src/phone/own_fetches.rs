@@ -16,6 +16,8 @@ const FALLBACK_WINDOW_PIECES: u32 = 256;
 const OVERDUE_WINDOW_PIECES: u32 = 48;
 /// An origin whose whole cap does not carry that window within this time is left to the requests' deadlines.
 const MAX_OVERDUE_WINDOW_TIME: Duration = Duration::from_millis(250);
+/// Either window takes a measured link for at most this long beyond two round trips.
+const MAX_WINDOW_TIME: Duration = Duration::from_secs(1);
 /// Limit on [`Download::fetch_jitter`].
 pub(super) const MAX_FETCH_JITTER: Duration = Duration::from_millis(200);
 
@@ -60,8 +62,11 @@ impl Phone {
     /// Returns how many of its earliest missing pieces the download keeps on order because no planner replies.
     fn choose_fetch_window(&self, now: Timestamp, download: &Download) -> u32 {
         let silence = self.link.get_silence_duration(now);
+        // Nothing overtakes pieces that an origin has sent, so they must not occupy a slow link for long.
+        let window_time = MAX_WINDOW_TIME + 2 * self.link_meter.get_round_trip().unwrap_or_default();
+        let link_window = self.count_link_pieces(window_time).map(|count| count.max(2));
         if silence >= FALLBACK_TIMEOUT {
-            return FALLBACK_WINDOW_PIECES;
+            return FALLBACK_WINDOW_PIECES.min(link_window.unwrap_or(u32::MAX));
         }
         if silence < PLANNER_TIMEOUT + download.fetch_jitter {
             return 0;
@@ -69,7 +74,10 @@ impl Phone {
         let segments = download.segments.iter().enumerate().filter(|&(index, _)| download.clock.is_overdue(now, index));
         let window = segments.map(|(_, segment)| segment.get_origin_deficit()).sum::<u32>().min(OVERDUE_WINDOW_PIECES);
         let window_bytes = u64::from(window) * self.config.geometry.piece_bytes();
-        if self.config.can_origin_supply(window_bytes, MAX_OVERDUE_WINDOW_TIME) { window } else { 0 }
+        let is_supplied = self.config.can_origin_supply(window_bytes, MAX_OVERDUE_WINDOW_TIME);
+        // A distant phone's silence can be its round trip, and its link is likely to be slow.
+        let unmeasured_window = if self.link.extra_delay >= PLANNER_TIMEOUT / 2 { 2 } else { u32::MAX };
+        if is_supplied { window.min(link_window.unwrap_or(unmeasured_window)) } else { 0 }
     }
 
     /// Returns the query after which `target_count` useful pieces of `segment` are on order, if one is due.

@@ -9,6 +9,7 @@ use xorcast_proto::{
 
 use super::{AcceptedRequest, Phone};
 use crate::Output;
+use crate::fetcher::Fetch;
 use crate::playback_clock::URGENCY_LEAD_TIME;
 
 /// After this long without an acknowledgement, the planner may have lost the request, so the next report is a `Resume`.
@@ -234,7 +235,10 @@ impl Phone {
         let counts = download.list_deficits().into_iter().zip(self.count_open_fetch_pieces(download));
         let list_pieces = || {
             let are_partial_pieces_missing = download.are_origins_unreachable || self.is_origin_unusable(download);
-            download.collect_pieces(|store| store.list_held_pieces(are_partial_pieces_missing))
+            let mut pieces = download.collect_pieces(|store| store.list_held_pieces(are_partial_pieces_missing));
+            let inherited = self.fetcher.list_fetches(download.content).filter(|fetch| fetch.is_inherited);
+            inherited.flat_map(Fetch::list_remaining_pieces).for_each(|&piece| pieces.insert(piece));
+            pieces
         };
         let progress = Progress {
             serial: request.serial,

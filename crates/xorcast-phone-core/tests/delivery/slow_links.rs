@@ -84,6 +84,59 @@ fn distant_phone_tries_no_other_origin_before_its_first_response_can_arrive() {
     assert_eq!(list_origins(&fixture), [0, 1]);
 }
 
+/// Returns a phone whose link carries `piece_rate` pieces of `clip` per second, and which downloads `clip`.
+fn start_measured_download(clip: &Clip, piece_rate: u64) -> Fixture {
+    let (mut fixture, piece_bytes) = (Fixture::new(), clip.manifest.payload.geometry.piece_bytes());
+    fixture.apply_input(|phone, now, outputs| {
+        phone.record_transfer(now, piece_rate * piece_bytes, Duration::from_secs(1), outputs)
+    });
+    fixture.start_download(1, clip);
+    fixture
+}
+
+#[test]
+fn stalled_phone_reads_its_backlog_before_it_tries_another_origin() {
+    for is_answered in [true, false] {
+        let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 4));
+        fixture.start_download(1, &clip);
+        fixture.send_message(0, clip.build_fetch(1, Priority::Rescue, vec![1]));
+        fixture.now += 2 * ORIGIN_TIMEOUT;
+        fixture.advance_time(STEP);
+        if is_answered {
+            fixture.send_response(0, OriginResponse::Keepalive);
+        }
+        fixture.advance_time(10 * STEP);
+        assert_eq!(fixture.log.fetches.iter().any(|fetch| fetch.origin == 1), !is_answered);
+    }
+}
+
+#[test]
+fn slow_link_keeps_its_rescue_through_a_takeover() {
+    for (piece_rate, is_kept) in [(4, true), (400, false)] {
+        let clip = Clip::new(1, 20);
+        let mut fixture = start_measured_download(&clip, piece_rate);
+        fixture.send_message(0, clip.build_fetch(1, Priority::Rescue, vec![1, 2]));
+        fixture.announce_epoch(CELL, NEXT_EPOCH);
+        assert_eq!(fixture.log.fetches.len(), usize::from(is_kept));
+        let held_pieces = fixture.log.messages.iter().find_map(|(_, message)| match message {
+            PhoneMessage::Resume { progress, .. } => progress.pieces.as_ref(),
+            _ => None,
+        });
+        assert_eq!(held_pieces.unwrap().contains(2), is_kept);
+    }
+}
+
+#[test]
+fn phone_without_a_planner_orders_about_a_second_of_its_link() {
+    let clip = Clip::new(1, 300);
+    let mut fixture = start_measured_download(&clip, 6);
+    fixture.is_planner_responsive = false;
+    while fixture.log.fetches.is_empty() {
+        fixture.advance_time(STEP);
+    }
+    assert_eq!(fixture.take_fetch().query.pieces().len(), 6);
+}
+
 #[test]
 fn failover_timeout_grows_to_the_round_trip() {
     let (elapsed, copy_count) = run_final_fetch(Duration::from_secs(5), Duration::ZERO);
