@@ -236,6 +236,11 @@ impl Clip {
         senders.iter().any(|slot| !previous.contains(slot))
     }
 
+    /// Returns whether `slot` holds pieces that it has fetched under a grant.
+    pub fn has_fetched_pieces(&self, slot: PhoneSlot) -> bool {
+        bits::contains(&self.uncached_holders, slot)
+    }
+
     pub fn remove_relayed_pieces(&mut self, slot: PhoneSlot, pieces: &[PieceIndex]) {
         pieces.iter().for_each(|&piece| bits::remove(self.holders.get_row_mut(piece.into()), slot));
         self.invalidate_availability();

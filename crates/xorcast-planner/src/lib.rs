@@ -24,6 +24,7 @@ mod planner;
 mod plays;
 mod pricing;
 mod prober;
+mod receptions;
 mod relays;
 mod request;
 mod round;

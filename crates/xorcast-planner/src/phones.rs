@@ -53,6 +53,8 @@ pub struct Phone {
     exclusion_duration: Duration,
     /// Until then, the phone relays only what no other phone can.
     relay_backoff_until: Timestamp,
+    /// The pieces that its receivers have missed since one of them last reported a piece of it.
+    unheard_count: u32,
 }
 
 #[derive(Debug)]
@@ -147,9 +149,21 @@ impl PhoneTable {
         self.can_relay(slot) && now < self.phones[slot].lease_expires_at
     }
 
-    /// Makes `slot` the last choice as a relay, after a deadline grant has delivered no piece to it.
+    /// Makes `slot` the last choice as a relay, after a deadline grant or its frames have delivered no piece.
     pub fn start_relay_backoff(&mut self, now: Timestamp, slot: PhoneSlot) {
         self.phones[slot].relay_backoff_until = now + RELAY_BACKOFF;
+    }
+
+    pub fn record_reception(&mut self, sender: PhoneSlot, is_heard: bool) {
+        if let Some(phone) = self.phones.get_mut(sender) {
+            phone.unheard_count = if is_heard { 0 } else { phone.unheard_count + 1 };
+        }
+    }
+
+    /// Returns whether the receivers of `sender` have missed at least `min_count` pieces, and if so resets that count.
+    pub fn take_unheard_count(&mut self, sender: PhoneSlot, min_count: u32) -> bool {
+        let phone = self.phones.get_mut(sender).filter(|phone| phone.unheard_count >= min_count);
+        phone.map(|phone| phone.unheard_count = 0).is_some()
     }
 
     pub fn has_relay_backoff(&self, now: Timestamp, slot: PhoneSlot) -> bool {
@@ -191,6 +205,7 @@ impl PhoneTable {
             excluded_until: previous.map_or(Timestamp(0), |phone| phone.excluded_until),
             exclusion_duration: previous.map_or(Duration::ZERO, |phone| phone.exclusion_duration),
             relay_backoff_until: previous.map_or(Timestamp(0), |phone| phone.relay_backoff_until),
+            unheard_count: previous.map_or(0, |phone| phone.unheard_count),
         };
         let slot = match self.find_slot(id) {
             Some(slot) => {

@@ -18,6 +18,7 @@ use crate::bits;
 use crate::bus_clock::{BusClock, RoundIndex};
 use crate::clip::{Clip, ClipSlot};
 use crate::phones::{MAX_REPORTS_PER_RECEIVER, PhoneSlot};
+use crate::receptions::Receptions;
 use crate::schedule::MIN_RELAY_TIME_S;
 
 /// The schedule lets playback start this long after the admission at the latest.
@@ -206,7 +207,8 @@ pub struct Request {
     holder_samples: HolderSamples,
     reported_frame_count: u32,
     in_flight_rounds: VecDeque<InFlightRound>,
-    in_flight_pieces: VecDeque<PieceIndex>,
+    in_flight_pieces: VecDeque<(PieceIndex, PhoneSlot)>,
+    pub receptions: Receptions,
     settled_frame_count: u32,
     has_settled_round: bool,
     first_sampled_round: RoundIndex,
@@ -295,6 +297,7 @@ impl Request {
             reported_frame_count: 0,
             in_flight_rounds: VecDeque::new(),
             in_flight_pieces: VecDeque::new(),
+            receptions: Receptions::default(),
             settled_frame_count: 0,
             has_settled_round: false,
             first_sampled_round: 0,
@@ -407,7 +410,7 @@ impl Request {
             in_flight.useful_counts[segment] += 1;
             self.segments[segment].unsettled_count += 1;
             self.segments[segment].in_flight_count += 1.0;
-            self.in_flight_pieces.push_back(piece);
+            self.in_flight_pieces.push_back((piece, sender));
             self.allowances.airtime -= 1;
             bits::remove(&mut self.unsent, piece.into());
         }
@@ -440,6 +443,7 @@ impl Request {
     pub fn discard_samples(&mut self) {
         (self.samples, self.has_settled_round) = (ReceptionSamples::default(), false);
         (self.sender_run.1, self.holder_samples) = (0, HolderSamples::default());
+        self.receptions = Receptions::default();
     }
 
     /// Like [`Self::discard_samples`], and also ignores the rounds in flight, whose frames the phone will discard.
@@ -504,7 +508,8 @@ impl Request {
             }
             for (segment, useful_count) in self.segments.iter_mut().zip(round.useful_counts) {
                 segment.unsettled_count -= useful_count;
-                self.in_flight_pieces.drain(..useful_count as usize);
+                let settled = self.in_flight_pieces.drain(..useful_count as usize);
+                self.receptions.transmissions.extend(settled.filter(|_| round.index >= self.first_sampled_round));
             }
         }
         self.segments.iter_mut().for_each(|segment| segment.in_flight_count = segment.unsettled_count.into());
@@ -549,6 +554,6 @@ impl Request {
             }
         }
         self.unsent.iter_mut().zip(held.iterate_words()).for_each(|(word, held)| *word &= !held);
-        self.in_flight_pieces.iter().for_each(|&piece| bits::remove(&mut self.unsent, piece.into()));
+        self.in_flight_pieces.iter().for_each(|&(piece, _)| bits::remove(&mut self.unsent, piece.into()));
     }
 }

@@ -53,10 +53,9 @@ fn many_relays_without_an_origin_make_no_request_late() {
     assert_eq!(late_counts, [0; 16]);
 }
 
-/// Open bug: journal/bugs/relay-with-slow-radio.md.
+/// journal/bugs/relay-with-slow-radio.md.
 #[test]
-#[should_panic(expected = "known bug: relays with slow transmitters make requests late")]
 fn relays_with_slow_transmitters_make_no_request_late() {
     let late_counts = count_late_with_faulty_relays(200, |phone| phone.has_slow_transmitter = true);
-    assert_eq!(late_counts, [0; 16], "known bug: relays with slow transmitters make requests late");
+    assert_eq!(late_counts, [0; 16], "relays with slow transmitters make requests late");
 }

@@ -102,13 +102,12 @@ fn unheard_only_relay_makes_no_request_late() {
     }
 }
 
-/// Open bug: journal/bugs/unheard-sender-keeps-orders.md.
+/// journal/bugs/unheard-sender-keeps-orders.md.
 #[test]
-#[should_panic(expected = "known bug: an unheard relay keeps its grants")]
 fn unheard_one_of_two_relays_makes_no_request_late() {
     for seed in 0..256 {
         let served_count = count_served_requests(&mut create_small_cell(1.0, seed), 16);
-        assert_eq!(served_count, 16, "known bug: an unheard relay keeps its grants (seed {seed})");
+        assert_eq!(served_count, 16, "an unheard relay keeps its grants (seed {seed})");
     }
 }
 

@@ -532,6 +532,7 @@ impl Planner {
                 self.admission.get_origin_load() == OriginLoad::Slack || self.backlog_share > PACING_BACKLOG_SHARE;
             request.handle_piece_set(now, &self.cell.clips[request.clip], pieces, is_typical && is_airtime_scarce);
             self.issuer.open.mark_granted_pieces(now, &mut self.cell, slot);
+            self.cell.replace_unheard_relays(now, slot, pieces);
         }
         self.cell.exclude_unheard_sender(now, slot);
     }
