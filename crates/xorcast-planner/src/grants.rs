@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use xorcast_admission::HEADROOM;
-use xorcast_proto::timing::OVERDUE_DELAY;
+use xorcast_proto::timing::{HANDSHAKE_ROUND_TRIPS, OVERDUE_DELAY};
 use xorcast_proto::{Grant, GrantSerial, Priority, RELAY_BUFFER_PIECES, Timestamp};
 
 use crate::cell::Cell;
@@ -297,6 +297,14 @@ impl GrantIssuer {
             Class::Spare if work.is_shortfall => (Priority::Spare, now + PREEMPTIBLE_LIFETIME / 2),
             // So the cells that refuse the most get the spare capacity first.
             Class::Spare => (Priority::Spare, now + PREEMPTIBLE_LIFETIME.mul_f64((1.0 - cell.refused_share).max(0.5))),
+        };
+        // A distant phone's fetch reaches the origin later, and its first one after a handshake.
+        let round_trip_count = if cell.get_link(phone).piece_rate.is_none() { 1 + HANDSHAKE_ROUND_TRIPS } else { 1 };
+        let transit_time = 2 * round_trip_count * cell.get_extra_delay(phone);
+        let deadline = if priority == Priority::Rescue {
+            deadline
+        } else {
+            deadline + transit_time.saturating_sub(PREEMPTIBLE_LIFETIME / 4)
         };
         if priority == Priority::Rescue {
             cell.requests[slot].fetch_awaited_since.get_or_insert(now);
