@@ -30,6 +30,8 @@ pub struct Demand {
     pub bus_piece_count: f64,
     /// The part of `piece_count` that the phone's own link is not known to carry in time.
     pub link_deficit: f64,
+    /// The same within `due_in_s`. Only the planner's preferences depend on it.
+    pub playback_link_deficit: f64,
     /// Otherwise `link_deficit` is no limit for a receiver that loses the bus.
     pub is_link_measured: bool,
     /// Limit on the pieces of `bus_piece_count` that the transmissions for earlier demands of the flow can deliver.

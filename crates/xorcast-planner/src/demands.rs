@@ -65,6 +65,8 @@ impl Cell {
         let mut link_loads: FxHashMap<_, f64> = FxHashMap::default();
         // For each request, the part of the earlier segments' shortfall that the phone fetches itself.
         let mut fetched_counts = vec![0.0; self.requests.capacity()];
+        // And the part of the earlier segments that its link could carry before the player needs them.
+        let mut playback_counts = fetched_counts.clone();
         for (delivery_deadline, slot, segments) in self.list_deadlines() {
             let (request, clip) = (&self.requests[slot], &self.clips[self.requests[slot].clip]);
             let airtime_price = estimate_price(self, clip, self.requests.len() as f64);
@@ -107,6 +109,7 @@ impl Cell {
                     in_flight_count: f64::from(state.reported_deficit) - piece_count,
                     bus_piece_count: 0.0,
                     link_deficit: (1.0 - link_share) * piece_count,
+                    playback_link_deficit: 0.0,
                     is_link_measured: is_link_limit_known,
                     overlap_count: f64::INFINITY,
                     paired_count: 0.0,
@@ -147,7 +150,11 @@ impl Cell {
                 let is_supply_short = f64::from(supply) * direct.delivery_ratio < piece_count * SUPPLY_MARGIN;
                 let direct = Demand { is_supply_short, ..direct };
                 let fetch_time_s = (direct.due_in_s - link.round_trip.as_secs_f64()).max(GRANT_TIME_S / 2.0);
-                let timely_count = (self.count_reliable_pieces(request, fetch_time_s) - fetched_counts[slot]).max(0.0);
+                let reliable_count = self.count_reliable_pieces(request, fetch_time_s);
+                let playback_count = (reliable_count - playback_counts[slot]).clamp(0.0, piece_count);
+                playback_counts[slot] += playback_count;
+                let direct = Demand { playback_link_deficit: piece_count - playback_count, ..direct };
+                let timely_count = (reliable_count - fetched_counts[slot]).max(0.0);
                 let demand = self.apply_supply(direct, requester_counts[request.clip], supply.into(), timely_count);
                 fetched_counts[slot] += demand.piece_count - demand.bus_piece_count;
                 demands.push(demand);

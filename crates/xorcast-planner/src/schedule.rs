@@ -260,7 +260,12 @@ pub fn sort_by_due_time(demands: &[Demand], gain: f64) -> Vec<Demand> {
     let scale_time = |time_s: f64| time_s + (gain - 1.0) * (time_s - PARTNER_TIME_S).max(0.0);
     let mut demands: Vec<_> = demands
         .iter()
-        .map(|demand| Demand { time_left_s: scale_time(demand.due_in_s), is_paced: false, ..*demand })
+        .map(|demand| Demand {
+            time_left_s: scale_time(demand.due_in_s),
+            is_paced: false,
+            link_deficit: demand.link_deficit.max(demand.playback_link_deficit),
+            ..*demand
+        })
         .collect();
     demands.sort_by(|left, right| left.time_left_s.total_cmp(&right.time_left_s));
     demands
