@@ -56,7 +56,7 @@ fn crash_ends_a_pause() {
 #[test]
 fn resumed_phones_make_no_other_request_late() {
     [234, 305, 545, 756, 924, 582].into_par_iter().for_each(|seed| {
-        let preset = GeneratorOptions::from_seeded_preset(Preset::RandomPauses, seed).remove_plays();
+        let preset = GeneratorOptions::from_seeded_preset(Preset::RandomPauses, seed).remove_links().remove_plays();
         // These seeds have failed without stalls.
         let options = GeneratorOptions { stalled_requester_share: 0.0, stalled_radio_share: 0.0, ..preset };
         if let Some(report) = test_fault_schedule(&options, true).unwrap() {
@@ -70,7 +70,7 @@ fn suspension_in_an_overloaded_venue_adds_at_most_its_duration() {
     (1..=6).into_par_iter().for_each(|seed| {
         let options = GeneratorOptions {
             demand: 4.0,
-            ..GeneratorOptions::from_seeded_preset(Preset::RandomPauses, seed).remove_plays()
+            ..GeneratorOptions::from_seeded_preset(Preset::RandomPauses, seed).remove_links().remove_plays()
         };
         if let Some(report) = test_fault_schedule(&options, true).unwrap() {
             panic!("seed {seed}:\n{report}");

@@ -288,7 +288,7 @@ fn build_saturated_origin_workload(seed: u64) -> Workload {
         malicious_share: 0.02,
         stalled_requester_share: 0.0,
         stalled_radio_share: 0.0,
-        ..GeneratorOptions::from_seeded_preset(Preset::Random, seed).remove_plays()
+        ..GeneratorOptions::from_seeded_preset(Preset::Random, seed).remove_links().remove_plays()
     })
 }
 

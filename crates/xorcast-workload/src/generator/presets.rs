@@ -45,7 +45,7 @@ pub enum Preset {
     RandomMixed,
     /// Like random-mixed, with 10% to 90% of the phones requesting one new clip within 0.2 to 15 s
     RandomCrowds,
-    /// Like random, with suspended apps, unequal links and two origins
+    /// Like random, which has suspended apps and unequal links in half of its seeds, with them in all
     RandomLinks,
     /// Like random, on shared Wi-Fi channels with roaming, two origins, and in most seeds no radio
     RandomChannels,
@@ -216,15 +216,15 @@ impl GeneratorOptions {
             Preset::Unplaced => Self { unplaced_share: 0.4, ..self },
             Preset::Malicious => Self { malicious_share: 0.02, corrupt_share: 0.05, ..self },
             Preset::Random | Preset::RandomExcessive => {
-                Self::draw_fault_schedule(self.seed, preset == Preset::Random).draw_stalls()
+                Self::draw_fault_schedule(self.seed, preset == Preset::Random).draw_conditions()
             }
             Preset::RandomLinks => self.apply_preset(Preset::Random).draw_links(),
-            Preset::RandomChannels => self.apply_preset(Preset::Random).draw_channels(),
-            Preset::RandomPauses => Self::draw_pause_schedule(self.seed).draw_stalls(),
-            Preset::RandomUnplaced => Self::draw_unplaced_venue(self.seed).draw_stalls(),
-            Preset::RandomCombinations => Self::draw_combination(self.seed).draw_stalls(),
+            Preset::RandomChannels => self.apply_preset(Preset::Random).remove_links().draw_channels(),
+            Preset::RandomPauses => Self::draw_pause_schedule(self.seed).draw_conditions(),
+            Preset::RandomUnplaced => Self::draw_unplaced_venue(self.seed).draw_conditions(),
+            Preset::RandomCombinations => Self::draw_combination(self.seed).draw_conditions(),
             Preset::RandomMixed | Preset::RandomCrowds => {
-                Self::draw_mixed_venue(self.seed, preset == Preset::RandomCrowds).draw_stalls()
+                Self::draw_mixed_venue(self.seed, preset == Preset::RandomCrowds).draw_conditions()
             }
         }
     }

@@ -92,8 +92,14 @@ impl GeneratorOptions {
         options.draw_phones_and_faults(cell_sizes, &CLIP_SIZE_RANGES[..4], rng)
     }
 
+    /// Calls [`Self::draw_stalls`], and [`Self::draw_links`] for half of the seeds.
+    pub(super) fn draw_conditions(self) -> Self {
+        let has_links = Rng::with_seed(self.seed).fork().fork().bool();
+        if has_links { self.draw_stalls().draw_links() } else { self.draw_stalls() }
+    }
+
     /// Adds stalls of requesters and radios, from a separate random stream, and calls [`Self::draw_plays`].
-    pub(super) fn draw_stalls(self) -> Self {
+    fn draw_stalls(self) -> Self {
         let rng = &mut Rng::with_seed(!self.seed).fork();
         Self {
             stalled_requester_share: choose_value(rng, &[0.1, 0.3, 1.0]),
@@ -112,6 +118,13 @@ impl GeneratorOptions {
     /// Makes every tap of a random preset a single request, and changes nothing else.
     pub fn remove_plays(self) -> Self {
         Self { play_share: 0.0, feed_tap_count: 0, ..self }
+    }
+
+    /// Undoes [`Self::draw_links`], and changes nothing else.
+    pub fn remove_links(self) -> Self {
+        let Self { suspended_share, suspension_s, link_mbit_s, link_rtt_ms, slow_link_share, origin_count, .. } =
+            Self::REFERENCE;
+        Self { suspended_share, suspension_s, link_mbit_s, link_rtt_ms, slow_link_share, origin_count, ..self }
     }
 
     /// Adds suspended apps and unequal links, from a separate random stream. A venue whose clips are a seventh of
