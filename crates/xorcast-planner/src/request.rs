@@ -330,9 +330,10 @@ impl Request {
         self.get_next_deadline() + self.silence_shift + OVERDUE_MARGIN < now
     }
 
-    /// Returns whether the origin's pieces for the request have stopped, whatever the cause.
+    /// Returns whether the origin's pieces for the request have stopped. A silent phone may be suspended instead, and
+    /// then needs its booked rate on its return.
     pub fn is_fetch_stalled(&self, now: Timestamp) -> bool {
-        self.fetch_awaited_since.is_some_and(|time| now - time >= STALL_TIMEOUT)
+        self.is_reporting(now) && self.fetch_awaited_since.is_some_and(|time| now - time >= STALL_TIMEOUT)
     }
 
     /// An overdue request that receives nothing has no booking. The origin serves it after all others if it recovers.
