@@ -20,11 +20,15 @@ const RETRY_DELAY: Duration = Duration::from_millis(40);
 const FAILOVER_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Limit on the doubled [`FAILOVER_TIMEOUT`].
 const MAX_FAILOVER_TIMEOUT: Duration = Duration::from_secs(24);
+/// Below this rate, a retransmission or one TLS record can silence a connection for [`ORIGIN_TIMEOUT`].
+const MAX_SLOW_BYTES_PER_SECOND: u64 = 150_000;
+/// On such a link, each response that follows its timeout doubles [`ORIGIN_TIMEOUT`], up to this limit.
+const MAX_SILENCE_TIMEOUT: Duration = Duration::from_millis(3600);
 /// A timeout that is handled this late follows a stall of the process, during which a response may have arrived unread.
 const MIN_STALL: Duration = Duration::from_millis(250);
 /// The time to read such a response.
 const BACKLOG_READ_TIME: Duration = Duration::from_millis(20);
-/// A doubled [`FAILOVER_TIMEOUT`] applies for this long.
+/// A doubled timeout applies for this long.
 const BACKOFF_LIFETIME: Duration = Duration::from_secs(120);
 /// A phone on a channel reports what it has received at this interval.
 const TRANSFER_REPORT_INTERVAL: Duration = Duration::from_millis(400);
@@ -145,6 +149,9 @@ pub(crate) struct Fetcher {
     pub origin_count: usize,
     pub round_trip: Duration,
     pub measured_round_trip: Option<Duration>,
+    pub measured_bytes_per_second: Option<u64>,
+    /// The doubled [`ORIGIN_TIMEOUT`], and when it expires.
+    silence_backoff: (Duration, Timestamp),
     /// The origin that has responded last, and when. The phone probably has a connection to it.
     last_response: Option<(OriginIndex, Timestamp)>,
     fetches: Vec<Fetch>,
@@ -167,6 +174,8 @@ impl Fetcher {
             origin_count: origin_count.max(1),
             round_trip,
             measured_round_trip: None,
+            measured_bytes_per_second: None,
+            silence_backoff: Default::default(),
             last_response: None,
             fetches: Vec::new(),
             preferred_origin: list_origins(phone, None, origin_count)[0],
@@ -245,13 +254,28 @@ impl Fetcher {
         if now < expires_at { timeout } else { FAILOVER_TIMEOUT }
     }
 
+    fn get_silence_timeout(&self, now: Timestamp) -> Duration {
+        let (timeout, expires_at) = self.silence_backoff;
+        if now < expires_at { timeout } else { ORIGIN_TIMEOUT }
+    }
+
+    /// A second origin halves a slow link's rate, so that both would keep timing out, and both would send the pieces.
+    fn extend_silence_timeout(&mut self, now: Timestamp, origin: OriginIndex) {
+        let mut attempts = self.fetches.iter().flat_map(|fetch| &fetch.attempts);
+        if self.measured_bytes_per_second.is_some_and(|rate| rate <= MAX_SLOW_BYTES_PER_SECOND)
+            && attempts.any(|attempt| attempt.origin == origin && attempt.timed_out_at.is_some())
+        {
+            self.silence_backoff = (MAX_SILENCE_TIMEOUT.min(2 * self.get_silence_timeout(now)), now + BACKOFF_LIFETIME);
+        }
+    }
+
     /// A queued fetch's first keepalive takes any handshake, a round trip and one interval. The second is for jitter.
     fn get_first_timeout(&self, now: Timestamp, origin: OriginIndex) -> Duration {
         let is_connected =
             self.last_response.is_some_and(|(other, time)| other == origin && now - time < ORIGIN_IDLE_TIMEOUT);
         let round_trip_count = if is_connected { 1 } else { 1 + HANDSHAKE_ROUND_TRIPS };
         let network_time = self.round_trip.max(self.measured_round_trip.unwrap_or_default() * round_trip_count);
-        ORIGIN_TIMEOUT.max(network_time + 2 * ORIGIN_KEEPALIVE_INTERVAL)
+        self.get_silence_timeout(now).max(network_time + 2 * ORIGIN_KEEPALIVE_INTERVAL)
     }
 
     /// Makes the fetch wait for the preferred origin, and starts an attempt there unless one can still be answered.
@@ -290,7 +314,10 @@ impl Fetcher {
     ) -> Option<usize> {
         let (id, is_rejection) = (response.get_fetch_id(), matches!(response, OriginResponse::Rejected { .. }));
         (self.last_response, self.are_timeouts_deferred) = (Some((origin, now)), false);
-        let mut answered_index = None;
+        if !is_rejection {
+            self.extend_silence_timeout(now, origin);
+        }
+        let (mut answered_index, silence_timeout) = (None, self.get_silence_timeout(now));
         for (index, fetch) in self.fetches.iter_mut().enumerate() {
             let Some(attempt) = fetch.attempts.iter_mut().find(|attempt| attempt.origin == origin) else { continue };
             answered_index = answered_index.or((Some(attempt.id) == id).then_some(index));
@@ -298,7 +325,7 @@ impl Fetcher {
                 fetch.failures = None;
             }
             if fetch.is_open_at(origin) {
-                fetch.timeout_at = fetch.timeout_at.max(now + ORIGIN_TIMEOUT);
+                fetch.timeout_at = fetch.timeout_at.max(now + silence_timeout);
             }
         }
         let Some(index) = answered_index else {
@@ -313,7 +340,7 @@ impl Fetcher {
             return fetch.is_open_at(origin).then_some(index);
         }
         fetch.cancel_attempts(|attempt| attempt.origin != origin, outputs);
-        (fetch.origin, fetch.is_delayed, fetch.timeout_at) = (origin, false, now + ORIGIN_TIMEOUT);
+        (fetch.origin, fetch.is_delayed, fetch.timeout_at) = (origin, false, now + silence_timeout);
         self.preferred_origin = origin;
         Some(index)
     }

@@ -35,6 +35,7 @@ impl Phone {
         self.fetcher.record_transfer(now, byte_count, duration, outputs);
         let piece_bytes = self.config.to_nominal_bytes(self.config.geometry.piece_bytes());
         if self.link_meter.record_transfer(now, byte_count, duration, piece_bytes) {
+            self.fetcher.measured_bytes_per_second = self.link_meter.get_bytes_per_second();
             self.send_status_to_planner(outputs);
         }
     }

@@ -111,6 +111,22 @@ fn stalled_phone_reads_its_backlog_before_it_tries_another_origin() {
 }
 
 #[test]
+fn slow_link_stops_failing_over_once_its_origin_has_answered_late() {
+    for (piece_rate, expected_count) in [(4, 1), (1_000_000, 4)] {
+        let clip = Clip::new(1, 20);
+        let (mut fixture, mut failover_count) = (start_measured_download(&clip, piece_rate), 0);
+        for piece in 0..4 {
+            fixture.send_message(0, clip.build_fetch(piece.into(), Priority::Rescue, vec![piece]));
+            fixture.advance_time(ORIGIN_TIMEOUT + 20 * STEP);
+            failover_count += fixture.log.fetches.iter().filter(|fetch| fetch.origin == 1).count();
+            let fetch = fixture.log.fetches.remove(0);
+            clip.build_chunks(&fetch).into_iter().for_each(|chunk| fixture.send_response(0, chunk));
+        }
+        assert_eq!(failover_count, expected_count, "{piece_rate} pieces/s");
+    }
+}
+
+#[test]
 fn slow_link_keeps_its_rescue_through_a_takeover() {
     for (piece_rate, is_kept) in [(4, true), (400, false)] {
         let clip = Clip::new(1, 20);
