@@ -203,7 +203,10 @@ impl GrantIssuer {
         let slot = work.part.request;
         let request @ &Request { clip, allowances, .. } = &cell.requests[slot];
         let time_s = (f64::from(!work.is_starting_playback) * work.time_left_s).max(GRANT_TIME_S) / 2.0;
-        let is_link_sufficient = work.piece_count <= cell.count_reliable_pieces(request, time_s);
+        // The phone's earlier requests can need its link, if the bus fails.
+        let earlier = cell.queue.iter().take_while(|&&other| other != slot).map(|&other| &cell.requests[other]);
+        let earlier_count: f64 = earlier.filter(|other| other.phone == request.phone).map(Request::sum_remaining).sum();
+        let is_link_sufficient = work.piece_count + earlier_count <= cell.count_reliable_pieces(request, time_s);
         if allowances.relay <= 0 || (is_link_sufficient && iterate_waiting_requests(cell, work.part).count() <= 1) {
             return Some(Fetcher::Requester(slot));
         }
