@@ -47,3 +47,16 @@ clip. CI now type-checks the targets. Each ran for 180 s on commit f3f3fb9, on a
 
 `media` ran only 76 inputs a second, so its result is weak. The likely cause is that the parsers scan the up to 40 MB of padding.
 The datagram cipher has no target: it authenticates a datagram before it decodes it, and a unit test changes and truncates each byte.
+
+## Configurations, typed values, stored state and posters
+
+Each of these new targets ran for 100 s on one core of a loaded machine, without a sanitizer (`-s none`). None found a failure.
+
+| Target | Property | First corpus | Inputs | Covered edges |
+| --- | --- | --- | --- | --- |
+| `config` | `cluster.toml` survives a round trip, and the phones' and peers' parsers agree with the servers' | 3 files | 321,188 | 5,740 |
+| `text_values` | Clip times, release versions, advertised addresses and base URLs survive a round trip; metadata, durations and subtitle arguments parse or fail | 10 values | 1,857,516 | 2,790 |
+| `stored_state` | A stored command or state decodes or fails, and can be stored again | The 60 values of `version5.bin`, and a dictionary of field names | 2,070,136 | 7,860 |
+| `poster` | JPEG, PNG, GIF and WebP decode or fail | 4 images | 419,915 | 4,557 |
+
+These parsers have no target, because they are private to their crates: the conversion of SubRip, the gateway's paths and queries, the origin's fill paths and ranges, the handshake, and a snapshot's header.
