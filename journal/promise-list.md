@@ -13,7 +13,7 @@ A rule marked ⏱ is a time limit. It counts only on idle cores, and only where 
 | 2 | Stale pieces are never a success | `StaleRead`: an acceptance is a linearizable read of the clip |
 | 3 | An accepted request completes within 20 s, although a replica or peers crash | `LateRequest` ⏱ |
 | 4 | A piece counts as placed only after verified storage and a majority's record | Not checked: no interface shows a report before its acknowledgment, and a killed process loses no unsynced write |
-| 5 | Restarts never forget a placement | `PlacementForgotten`: `GET /v1/phones/{id}` at any replica covers the last confirmed report |
+| 5 | Restarts never forget a placement | `PlacementForgotten`: `GET /v1/phones/{id}` at any replica covers the last confirmed report. A report of the last 2 s before a restore may be missing until the phone has repeated it |
 | 6 | An opted-out phone is never scheduled to transmit | `FrameWithoutConsent`, without tolerance; `OrderAfterLease`; `OrderAfterOptOut` ⏱, for orders after a round trip and 0.55 s |
 | 7 | A request may be refused, but is never dropped after its acceptance | `DroppedRequest`: it ends within 150 s of the load, fails only for a revoked token, and its URL is readable |
 | 8 | The fallback does not stampede the server | `OriginOverCap`, for every second |
@@ -25,7 +25,7 @@ A rule marked ⏱ is a time limit. It counts only on idle cores, and only where 
 | --- | --- | --- |
 | 10 | A decision comes within 3 s, with or without a majority, and after a suspension | `SlowDecision` ⏱, under all faults of servers |
 | 11 | In a play, the byte at playback time t arrives within 20 s + t | `LatePlay` ⏱ |
-| 12 | After a pause or a jump, a new booking has the same version, and t counts from its position | `LatePlay` ⏱, `WrongBytes` |
+| 12 | After a pause or a jump, a new booking has the same version, and t counts from its position | `LatePlay` ⏱, from the `booking` event; `WrongBytes` |
 | 13 | The deadline holds through one replica's or origin's crash, pause or partition, a cell's radio outage, and a stall of 1.5 s | Rules 3 and 11. A phone that loses its radio counts only if its link carries the clip in 8 s |
 | 14 | It also holds through moves, a walking crowd and receivers at 40% loss | Not checked: only the radio's control client causes these, and it is part of the product. `faults::full` has them |
 | 15 | No operator command makes an accepted request late | Rules 3 and 11, during `phase closed`, `peering off`, `config set`, replacements, takedowns and upgrades |
@@ -69,3 +69,15 @@ A rule marked ⏱ is a time limit. It counts only on idle cores, and only where 
 | 43 | No server or phone crashes, and SIGTERM ends a server | `UnexpectedExit`, `FailedStep` |
 | 44 | Key rotation, moving or adding servers, a restore with `--accept-data-loss`, a CDN, advertised addresses, wrong clocks | Not checked here; the system tests have each |
 | 45 | Metrics, totals and the dashboard count each request once | Not checked |
+
+## Wi-Fi channels, offline plays and the dashboard
+
+| | Promise | Rule, or why there is none |
+| --- | --- | --- |
+| 46 | Deadlines hold on shared channels, with or without a radio | All rules, with `--channels` and `--no-radio`. Eight phones share one queue of packets |
+| 47 | They hold while phones roam within the reserve | Not checked: a phone roams only between its requests, and no other traffic competes |
+| 48 | An offline play serves verified bytes of a version that was current at its confirmation | `WrongBytes`; `StaleRead`, as a read from `confirmed_at_unix_s` on |
+| 49 | It ends with `max_offline_age_s` and `expires_at`, states its age, and respects an embargo | `OutdatedOfflinePlay`, `EmbargoBroken`, with a limit of 16 s |
+| 50 | An accepted offline play completes, or ends as `incomplete` | `DroppedRequest` |
+| 51 | A phone's reboot or wrong clock cannot extend that age | Not checked: all processes share the machine's clocks |
+| 52 | The dashboard's writes are those of the API | Only the endpoints, by 26 to 30. No browser runs here |
