@@ -57,6 +57,20 @@ fn full_bus_serves_the_flow_with_the_most_receivers_first() {
 }
 
 #[test]
+fn full_bus_serves_every_segment_of_a_crowd_before_the_repetitions_for_a_lossy_receiver() {
+    let build_segment = |request, segment| Demand {
+        segment,
+        receiver_count: 20.0,
+        delivery_ratio: if request == 0 { 0.5 } else { 1.0 },
+        ..build_demand(request, segment, 100.0)
+    };
+    let demands = Vec::from_iter((0..20).flat_map(|request| [0, 1].map(|segment| build_segment(request, segment))));
+    let schedule = schedule_demands(build_conditions(220.0), Scenario::Nominal, &demands);
+    assert_near(schedule[..2].iter().map(|work| work.origin_count), &[40.0, 50.0]);
+    assert_eq!(sum_origin_counts(&schedule[2..]), 0.0);
+}
+
+#[test]
 fn overdue_demand_gets_airtime_only_from_extra_time() {
     let demands = [Demand { time_left_s: 0.0, ..build_demand(0, 0, 100.0) }];
     let origin_counts = [0.0, 3.0 - get_usable_time_s(0.0)].map(|extra_time_s| {
