@@ -37,8 +37,8 @@ fn play_stays_open_until_its_last_deadline() {
     let mut cluster = Cluster::start();
     publish_version(&mut cluster, 100);
     let acceptance = request_play(&mut cluster, 1, PlayRequest::default()).unwrap();
-    assert_eq!(acceptance.get_span(), Duration::from_millis(18_200));
-    for (delay_s, expected_count) in [(18, 1), (19, 0)] {
+    assert_eq!(acceptance.get_span(), Duration::from_secs(40));
+    for (delay_s, expected_count) in [(39, 1), (41, 0)] {
         let deadline_before = acceptance.deadline + Duration::from_secs(delay_s);
         cluster.state.apply(&Command::ExpireRequests { deadline_before });
         assert_eq!(cluster.state.count_open_requests(), expected_count, "{delay_s}");
@@ -53,7 +53,7 @@ fn resumed_play_gets_its_own_version_or_a_refusal() {
     cluster.send_to_planner(0, PhoneMessage::Close { serial: RequestSerial(1) });
     publish_version(&mut cluster, 101);
     let build_play = |encoding_hash| PlayRequest {
-        position: Duration::from_millis(8200),
+        position: Duration::from_secs(30),
         resumed: Some(ResumedPlay { content: first.content, encoding_hash, deficits: PerSegment::new() }),
     };
     let resumed = request_play(&mut cluster, 2, build_play(first.encoding_hash)).unwrap();

@@ -135,7 +135,7 @@ fn samples_are_in_file_order_unless_that_delays_the_start_by_much() {
         let chunks = fragment.iter().cycle().take(2 * 60 / fragment_s).cloned().collect();
         Movie { layout: Layout::MovieFirst, sample_durations_ms: vec![1000; 2], chunks }.encode_file()
     };
-    for (fragment_s, expected_extent_count, has_slow_start) in [(1, 1..2, false), (10, 1..2, true), (60, 3..9, true)] {
+    for (fragment_s, expected_extent_count, has_slow_start) in [(1, 1..2, false), (10, 1..2, true), (60, 3..13, true)] {
         let file = create_file(fragment_s);
         let manifest = build_manifest(&file.bytes);
         assert!(expected_extent_count.contains(&manifest.playback.as_ref().unwrap().extents.len()), "{fragment_s}");

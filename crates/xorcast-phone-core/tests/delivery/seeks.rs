@@ -15,8 +15,11 @@ const ONE_STRIPE: Geometry = Geometry { symbol_bytes: 640, stripe_count: 1 };
 const LONG_STRIPES: Geometry = Geometry { symbol_bytes: 640, stripe_count: 3 };
 const SHORT_STRIPES: Geometry = Geometry { symbol_bytes: 640, stripe_count: 50 };
 
+/// The fifth segment has everything after 18.2 s, as in a clip that release 0.4.0 has stored.
 fn create_clip(geometry: Geometry) -> Clip {
-    let playback = Playback::at_constant_rate(geometry, SIZE_BYTES, Duration::from_secs(60));
+    let mut playback = Playback::at_constant_rate(geometry, SIZE_BYTES, Duration::from_secs(60));
+    let later_count: u32 = playback.segments.drain(5..).map(|segment| segment.source_piece_count).sum();
+    playback.segments[4].source_piece_count += later_count;
     Clip::with_geometry(1, SIZE_BYTES, geometry, Some(playback))
 }
 
