@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use xorcast_proto::{Geometry, MAX_EXTENTS, Playback, SEGMENT_END_TIMES, merge_adjacent_ranges};
+use xorcast_proto::{Geometry, MAX_EXTENTS, Playback, list_segment_end_times, merge_adjacent_ranges};
 
 /// Chromium requests aligned blocks of this size, and passes only complete ones to its demuxer.
 const BLOCK_BYTES: u64 = 32 << 10;
@@ -57,7 +57,9 @@ impl ReadOrder {
 
     /// Also returns whether a player that reads the samples in file order gets each in time.
     pub fn build_playback(self, geometry: Geometry, duration: Duration) -> (Playback, bool) {
-        let mut segments = self.assign_sample_segments();
+        let end_times = list_segment_end_times(duration);
+        let find_segment = |time: Duration| end_times.partition_point(|&end_time| end_time < time);
+        let mut segments = self.assign_sample_segments(find_segment);
         let bytes_per_s = self.size_bytes as f64 / duration.as_secs_f64();
         close_gaps(&mut segments, (bytes_per_s * MAX_SAMPLE_GAP_S) as usize / BLOCK_BYTES as usize);
         let sample_blocks = segments.iter().zip(&self.sample_times).filter(|(_, time)| **time != Duration::MAX);
@@ -80,7 +82,7 @@ impl ReadOrder {
     }
 
     /// Returns each block's segment. A block is read before every later one within [`FILE_ORDER_WINDOW`] of its time.
-    fn assign_sample_segments(&self) -> Vec<usize> {
+    fn assign_sample_segments(&self, find_segment: impl Fn(Duration) -> usize) -> Vec<usize> {
         let mut later_times = BTreeSet::new();
         let assign_segment = |&time: &Duration| {
             later_times.insert(time);
@@ -101,14 +103,9 @@ fn lower_times(block_times: &mut [Duration], range: Range<u64>, get_time: impl F
     }
 }
 
-/// Returns the index of the first of [`SEGMENT_END_TIMES`] that is not before `time`.
-fn find_segment(time: Duration) -> usize {
-    SEGMENT_END_TIMES.partition_point(|&end_time| end_time < time)
-}
-
 /// Moves up to `max_block_count` consecutive blocks that lie between two blocks of earlier segments into the later of those.
 fn close_gaps(segments: &mut [usize], max_block_count: usize) {
-    for segment in 0..SEGMENT_END_TIMES.len() {
+    for segment in 0..segments.iter().copied().max().unwrap_or(0) {
         let mut groups = segments.chunk_by_mut(|left, right| (*left <= segment) == (*right <= segment));
         groups.next_back();
         let gaps = groups.skip(1).filter(|group| group[0] > segment && group.len() <= max_block_count);

@@ -21,6 +21,9 @@ const MIN_READ_AHEAD_S: f64 = 5.0;
 const LIGHT_OCCUPANCY: f64 = 0.25;
 /// That need counts no segment as due sooner than this, because first segments need their rate only briefly.
 const MIN_NEED_TIME_S: f64 = 10.0;
+/// A play whose last segment has more than this share of the clip loads the bus like a download. Up to release 0.4.0,
+/// that segment had everything after 18.2 s.
+const MAX_LAST_SEGMENT_SHARE: f64 = 0.75;
 
 #[derive(Debug)]
 pub struct PlayMeter {
@@ -42,6 +45,11 @@ impl Default for PlayMeter {
 
 fn get_age_s(now: Timestamp, play: &Request) -> f64 {
     (now - play.playback_start).as_secs_f64()
+}
+
+fn has_short_segments(piece_counts: impl Iterator<Item = u32>) -> bool {
+    let (total_count, last_count) = piece_counts.fold((0, 0), |(total_count, _), count| (total_count + count, count));
+    f64::from(last_count) <= MAX_LAST_SEGMENT_SHARE * f64::from(total_count)
 }
 
 impl PlayMeter {
@@ -78,9 +86,13 @@ impl Cell {
         self.requests.iter().filter(|(_, request)| request.is_play).count()
     }
 
-    /// Returns whether most open requests are plays. Playback times then limit the cell, and otherwise deadlines do.
+    /// Returns whether most open requests are plays with short segments. The cell then prices by playback times, and
+    /// otherwise by its backlog.
     pub fn is_streaming(&self) -> bool {
-        2 * self.count_plays() > self.requests.len()
+        let is_streamed = |request: &Request| {
+            request.is_play && has_short_segments(request.segments.iter().map(|segment| segment.source_piece_count))
+        };
+        2 * self.requests.iter().filter(|(_, request)| is_streamed(request)).count() > self.requests.len()
     }
 
     /// Returns the factor by which playback times count on XORs.
@@ -127,5 +139,26 @@ impl Cell {
                 || needed_in_s <= window.as_secs_f64() + read_ahead_s
                 || (demand.link_deficit > 0.0 && demand.bus_piece_count < demand.piece_count)
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use xorcast_proto::{Playback, VenueParameters};
+
+    use super::*;
+
+    #[test]
+    fn long_clip_has_short_segments_unless_its_last_one_starts_after_18_seconds() {
+        for duration_s in [96, 600, 1800] {
+            let geometry = VenueParameters::reference(50).geometry;
+            let playback = Playback::at_constant_rate(geometry, 3_000_000, Duration::from_secs(duration_s));
+            let counts = Vec::from_iter(playback.segments.iter().map(|segment| segment.source_piece_count));
+            assert!(has_short_segments(counts.iter().copied()), "{counts:?}");
+            let stored_counts = counts[..4].iter().copied().chain([counts[4..].iter().sum()]);
+            assert!(!has_short_segments(stored_counts), "{counts:?}");
+        }
     }
 }

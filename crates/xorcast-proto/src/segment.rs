@@ -16,13 +16,28 @@ use crate::{Geometry, PieceIndex};
 pub const MAX_SEGMENTS: usize = 8;
 /// Limit on the length of [`Playback::extents`].
 pub const MAX_EXTENTS: usize = 256;
-/// The playback time that each segment but the last completes (journal/segments.md).
+/// The playback time that each of the first segments completes (journal/segments.md).
 pub const SEGMENT_END_TIMES: [Duration; 4] = [
     Duration::from_millis(1100),
     Duration::from_millis(3200),
     Duration::from_millis(8000),
     Duration::from_millis(18_200),
 ];
+
+/// Each later segment ends at least this many times as late as it starts (journal/streaming.md).
+const MIN_SEGMENT_RATIO: f64 = 1.4;
+
+/// Returns the playback time that each segment but the last completes. After [`SEGMENT_END_TIMES`], they grow
+/// geometrically up to `duration`, so that a play needs each segment at the same multiple of its playback rate.
+pub fn list_segment_end_times(duration: Duration) -> PerSegment<Duration> {
+    let start_s = SEGMENT_END_TIMES[SEGMENT_END_TIMES.len() - 1].as_secs_f64();
+    let ratio = duration.min(crate::MAX_PLAYBACK_TIME).as_secs_f64() / start_s;
+    let count = (ratio.log(MIN_SEGMENT_RATIO) as u32).min((MAX_SEGMENTS - SEGMENT_END_TIMES.len()) as u32);
+    // Rounding keeps the encoding independent of the last bits of a platform's `powf`.
+    let get_end_time =
+        |index| Duration::from_secs((start_s * ratio.powf(f64::from(index) / f64::from(count))).round() as u64);
+    SEGMENT_END_TIMES.into_iter().chain((1..count).map(get_end_time)).collect()
+}
 
 /// One value per segment, in playback order.
 pub type PerSegment<T> = ArrayVec<T, MAX_SEGMENTS>;
@@ -51,7 +66,7 @@ pub struct Segment {
 }
 
 impl Playback {
-    /// Divides the stream at [`SEGMENT_END_TIMES`].
+    /// Divides the stream at [`list_segment_end_times`].
     /// `count_needed_bytes` returns the prefix of the stream that a player reads to play until a time.
     pub fn new(
         geometry: Geometry,
@@ -61,7 +76,8 @@ impl Playback {
     ) -> Self {
         let size_bytes: u64 = extents.iter().map(|extent| extent.end - extent.start).sum();
         let count_pieces = |byte_count: u64| byte_count.min(size_bytes).div_ceil(geometry.piece_bytes()) as u32;
-        let ends = SEGMENT_END_TIMES.into_iter().map(|time| (time, count_needed_bytes(time.min(duration))));
+        let ends =
+            list_segment_end_times(duration).into_iter().map(|time| (time, count_needed_bytes(time.min(duration))));
         let (mut segments, mut start_time, mut piece_count) = (PerSegment::new(), Duration::ZERO, 0);
         for (end_time, end_bytes) in ends.chain([(duration, size_bytes)]) {
             let source_piece_count = count_pieces(end_bytes).saturating_sub(piece_count);

@@ -7,6 +7,15 @@ use proptest::prelude::*;
 use xorcast_proto::*;
 
 #[test]
+fn segments_after_the_first_four_grow_geometrically() {
+    let list_later_times_s = |duration_s| {
+        let times = list_segment_end_times(Duration::from_secs(duration_s));
+        Vec::from_iter(times[SEGMENT_END_TIMES.len()..].iter().map(Duration::as_secs))
+    };
+    assert_eq!([0, 35, 36, 60, 600].map(list_later_times_s), [&[][..], &[], &[26], &[27, 40], &[44, 104, 250]]);
+}
+
+#[test]
 fn interleaving_is_pinned_because_stored_pieces_depend_on_it() {
     let map = PieceMap::new(&[1, 2, 4]);
     let segments: Vec<_> = (0..14).map(|piece| map.locate_piece(piece).0).collect();
