@@ -14,9 +14,7 @@ fn simulate_demo(adjust: impl FnOnce(&mut GeneratorOptions)) -> (Figures, Vec<Re
     (report.figures, read_records(directory.path()).unwrap())
 }
 
-/// journal/bugs/plays-need-last-segment-early.md
 #[test]
-#[should_panic(expected = "plays gain too little")]
 fn overloaded_cell_streams_more_clips_than_it_downloads() {
     let [requests, plays] =
         [0.0, 1.0].map(|share| simulate_demo(|options| (options.demand, options.play_share) = (2.0, share)).0);
@@ -25,24 +23,12 @@ fn overloaded_cell_streams_more_clips_than_it_downloads() {
 
 #[test]
 fn idle_cell_delivers_a_play_only_ahead_of_its_player() {
-    check_read_ahead(3.0);
-}
-
-/// journal/bugs/plays-need-last-segment-early.md
-#[test]
-#[should_panic(expected = "delivered too early")]
-fn idle_cell_spreads_a_play_beyond_the_deadline_of_a_request() {
-    check_read_ahead(20.0);
-}
-
-/// The last segment opens 5 s before the one that starts at 8 s.
-fn check_read_ahead(min_duration_s: f64) {
     let (figures, records) = simulate_demo(|options| (options.demand, options.play_share) = (0.05, 1.0));
     assert_eq!(figures.plays.smooth_share, 1.0);
     let delivered: Vec<_> = records.iter().filter(|record| record.plain_bytes > Some(0)).collect();
     assert!(!delivered.is_empty());
     for record in delivered {
         let duration_s = record.finished_at_s.unwrap() - record.decided_at_s.unwrap();
-        assert!(duration_s > min_duration_s, "delivered too early: {record:?}");
+        assert!(duration_s > 20.0, "delivered too early: {record:?}");
     }
 }
