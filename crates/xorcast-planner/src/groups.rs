@@ -13,6 +13,9 @@ use crate::request::{RequestSlot, Stage};
 use crate::segments::Part;
 
 pub const MAX_GROUP_SIZE: usize = 6;
+/// A round's time grows with the pool, and plays keep several times as many requests open as downloads do. Above this
+/// many groups, the search therefore tests fewer sets, by the square of the excess (journal/streaming.md).
+const FULL_SEARCH_GROUP_COUNT: f64 = 30_000.0;
 
 /// A [`Member`] has one bit set for each half of the segments, so that the tables of their values stay small.
 const HALF_LENGTH: usize = MAX_SEGMENTS / 2;
@@ -185,6 +188,8 @@ impl GroupPool {
     /// Tests at most about `test_limit` sets, and returns how many it tested.
     pub fn add_request(&mut self, cell: &Cell, matcher: &mut Matcher, slot: RequestSlot, test_limit: usize) -> usize {
         self.remove_complete_segments(cell);
+        let tested_share = (FULL_SEARCH_GROUP_COUNT / self.groups.len() as f64).min(1.0).powi(2);
+        let test_limit = (test_limit as f64 * tested_share).ceil() as usize;
         self.min_sharer_count = self.min_sharer_count.min(cell.phones.count_sharers());
         let is_partner = |&other: &RequestSlot| {
             let request = &cell.requests[other];
