@@ -114,6 +114,17 @@ fn has_late_request(workload: &Workload) -> bool {
     !report.has_passed()
 }
 
+/// The relays of a republished clip wait at an origin of 15 Mbit/s, which sends each of them keepalives.
+#[test]
+fn waiting_fetches_of_placement_make_no_play_late() {
+    (0..SEED_COUNT).into_par_iter().for_each(|offset| {
+        let mut workload = load_workload("placement-keepalives-910013", &[]);
+        workload.scenario.seed += offset;
+        let report = simulate_without_files(&workload, &Default::default()).unwrap();
+        assert!(report.has_passed() && report.figures.plays.refused_play_share < 0.4, "{report}");
+    });
+}
+
 #[test]
 fn queued_playback_fetch_delays_no_rescue() {
     assert!(
