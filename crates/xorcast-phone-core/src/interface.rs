@@ -17,6 +17,25 @@ use crate::{Buffer, Job};
 /// An origin's index in the cluster configuration.
 pub type OriginIndex = usize;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RequestKind {
+    /// The whole clip is due at the deadline.
+    Download,
+    /// The byte at playback time t is due t after the deadline.
+    Play,
+    /// A download that enters neither the coordinator's statistics nor the demand.
+    Rehearsal,
+}
+
+/// The app's call for the current version of a clip.
+#[derive(Clone, Debug)]
+pub struct RequestCall {
+    pub kind: RequestKind,
+    pub clip_id: String,
+    /// Whether the phone gets the low rendition if the original does not fit.
+    pub allows_low_rendition: bool,
+}
+
 #[derive(Clone, Debug)]
 pub struct PhoneConfig {
     pub phone: PhoneId,

@@ -40,18 +40,6 @@ impl PlayState {
 }
 
 impl Phone {
-    /// Like [`Self::request_clip`], but the byte at playback time t is due only t after the deadline.
-    pub fn play_clip(
-        &mut self,
-        now: Timestamp,
-        serial: RequestSerial,
-        clip_id: String,
-        allows_low_rendition: bool,
-        outputs: &mut Vec<Output>,
-    ) {
-        self.open_request(now, serial, clip_id, allows_low_rendition, Some(Box::default()), outputs);
-    }
-
     /// Reports that the player of an accepted play has paused. It has no effect on a request.
     pub fn pause_play(&mut self, now: Timestamp, id: RequestSerial) {
         let play = self.find_app_request(id).and_then(|index| self.accepted_requests[index].play.as_mut());

@@ -22,7 +22,7 @@ use crate::download::{CacheCheck, Download};
 use crate::playback_clock::PlaybackClock;
 use crate::segment_deadlines::SegmentDeadlines;
 use crate::symbol_store::SymbolStore;
-use crate::{AcceptedClip, ClipVersion, DownloadError, Output, RequestEvent};
+use crate::{AcceptedClip, ClipVersion, DownloadError, Output, RequestCall, RequestEvent, RequestKind};
 
 /// A local refusal suggests a retry after one to two times this.
 const LOCAL_RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -100,8 +100,7 @@ impl AcceptedRequest {
 }
 
 impl Phone {
-    /// Requests the current version of a clip. `serial` must exceed every earlier one, across restarts too.
-    /// With `allows_low_rendition`, the phone gets the low rendition if the original does not fit.
+    /// Calls [`Self::open_request`] for a [`RequestKind::Download`].
     pub fn request_clip(
         &mut self,
         now: Timestamp,
@@ -110,31 +109,23 @@ impl Phone {
         allows_low_rendition: bool,
         outputs: &mut Vec<Output>,
     ) {
-        self.open_request(now, serial, clip_id, allows_low_rendition, None, outputs);
+        let call = RequestCall { kind: RequestKind::Download, clip_id, allows_low_rendition };
+        self.open_request(now, serial, call, outputs);
     }
 
-    /// Like [`Self::request_clip`], but the request enters neither the coordinator's statistics nor the demand.
-    pub fn request_unreported_clip(
+    /// `serial` must exceed every earlier one, across restarts too.
+    pub fn open_request(
         &mut self,
         now: Timestamp,
         serial: RequestSerial,
-        clip_id: String,
-        allows_low_rendition: bool,
+        call: RequestCall,
         outputs: &mut Vec<Output>,
     ) {
-        self.reporter.unreported_serial = Some(serial);
-        self.request_clip(now, serial, clip_id, allows_low_rendition, outputs);
-    }
-
-    pub(super) fn open_request(
-        &mut self,
-        now: Timestamp,
-        serial: RequestSerial,
-        clip_id: String,
-        allows_low_rendition: bool,
-        play: Option<Box<PlayRequest>>,
-        outputs: &mut Vec<Output>,
-    ) {
+        let RequestCall { kind, clip_id, allows_low_rendition } = call;
+        if kind == RequestKind::Rehearsal {
+            self.reporter.unreported_serial = Some(serial);
+        }
+        let play = (kind == RequestKind::Play).then(Box::default);
         self.last_serial = self.last_serial.max(serial);
         self.reporter.open_request(now, serial, &clip_id, self.get_cell(), self.config.deadline, play.is_some());
         if clip_id.len() > MAX_CLIP_ID_BYTES {

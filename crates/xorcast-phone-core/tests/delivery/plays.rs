@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use xorcast_phone_core::{BookingState, LONG_PAUSE, RequestEvent};
+use xorcast_phone_core::{BookingState, LONG_PAUSE, RequestCall, RequestEvent, RequestKind};
 use xorcast_proto::timing::*;
 use xorcast_proto::*;
 
@@ -24,7 +24,8 @@ fn deliver_segment(fixture: &mut Fixture, clip: &Clip, segment: usize) {
 /// Returns an accepted play that has its first `segment_count` segments.
 fn start_play(segment_count: usize) -> (Fixture, Clip) {
     let (mut fixture, clip) = (Fixture::new(), Clip::with_segments(1, &PIECE_COUNTS));
-    fixture.apply_input(|phone, now, outputs| phone.play_clip(now, ID, "clip".into(), true, outputs));
+    let call = RequestCall { kind: RequestKind::Play, clip_id: "clip".into(), allows_low_rendition: true };
+    fixture.apply_input(|phone, now, outputs| phone.open_request(now, ID, call, outputs));
     accept_play(&mut fixture, &clip, ID.0, Duration::ZERO);
     (0..segment_count).for_each(|segment| deliver_segment(&mut fixture, &clip, segment));
     (fixture, clip)

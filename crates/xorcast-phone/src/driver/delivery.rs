@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use xorcast_net::{Rejection, Token, TokenError, get_timestamp};
-use xorcast_phone_core::{Job, JobWorkspace, OriginIndex, Output, Phone as Delivery};
+use xorcast_phone_core::{Job, JobWorkspace, OriginIndex, Output, Phone as Delivery, RequestCall, RequestKind};
 use xorcast_proto::{FillReport, OriginRequest, PhoneMessage, ReplicaIndex, RequestSerial, Timestamp};
 use xorcast_radio::{RadioCommand, RadioSender};
 
@@ -28,12 +28,6 @@ const STALL_GRACE_PERIOD: Duration = Duration::from_millis(5);
 /// A changed upload count is synced at most this often.
 const UPLOAD_SAVE_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) const REVOCATION: Rejection = Rejection::Token(TokenError::Revoked);
-
-pub(super) enum RequestKind {
-    Download,
-    Play,
-    Rehearsal,
-}
 
 /// The tasks that perform outputs. The one for `origins` moves each item to a bounded queue at once, and the state
 /// machine has at most one job per download or offered clip.
@@ -201,17 +195,13 @@ impl Driver {
             let serial = state.machine.allocate_serial(now);
             let (registry, control) = (self.gateway.get_registry().clone(), Arc::downgrade(self));
             let (publisher, request) = RequestPublisher::new(registry, serial, Some(control));
-            let open_request = match kind {
-                RequestKind::Download => Delivery::request_clip,
-                RequestKind::Play => {
-                    publisher.mark_as_play();
-                    Delivery::play_clip
-                }
-                RequestKind::Rehearsal => Delivery::request_unreported_clip,
-            };
+            if kind == RequestKind::Play {
+                publisher.mark_as_play();
+            }
             state.requests.insert(serial, publisher);
             self.connection_demands.send_replace(());
-            open_request(&mut state.machine, now, serial, clip_id.to_owned(), allows_low_rendition, &mut state.outputs);
+            let call = RequestCall { kind, clip_id: clip_id.to_owned(), allows_low_rendition };
+            state.machine.open_request(now, serial, call, &mut state.outputs);
             request
         });
         self.fail_requests_if_rejected();

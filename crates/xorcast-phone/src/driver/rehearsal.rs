@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use tokio::sync::watch;
 use tokio::time::timeout;
+use xorcast_phone_core::RequestKind;
 use xorcast_proto::{PhoneMessage, RehearsalInvitation, RehearsalReport, RehearsalStage, Rendition, ReplicaIndex};
 
 use super::Driver;
-use super::delivery::RequestKind;
 
 /// The latest rehearsal's first invitation, and its sender.
 pub(super) type Invitations = watch::Sender<Option<(ReplicaIndex, Box<RehearsalInvitation>)>>;

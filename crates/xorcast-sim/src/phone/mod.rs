@@ -10,7 +10,7 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use xorcast_control::Command;
-use xorcast_phone_core::Phone;
+use xorcast_phone_core::{RequestCall, RequestKind};
 use xorcast_proto::timing::HANDSHAKE_ROUND_TRIPS;
 use xorcast_proto::{Assignment, CellId, ChannelId, PhoneId, ReplicaIndex, RequestSerial, Timestamp};
 use xorcast_radio::{Bus, RadioEvent, Station};
@@ -183,10 +183,9 @@ impl PhoneNode {
                 if self.process.is_none() {
                     self.client.close_requests(now, Outcome::Refused, |_, _| true, runtime);
                 }
-                self.call_phone(now, runtime, |phone, outputs| {
-                    let open_request = if kind.is_play() { Phone::play_clip } else { Phone::request_clip };
-                    open_request(phone, now, serial, clip_id.clone(), true, outputs)
-                });
+                let kind = if kind.is_play() { RequestKind::Play } else { RequestKind::Download };
+                let call = RequestCall { kind, clip_id: clip_id.clone(), allows_low_rendition: true };
+                self.call_phone(now, runtime, |phone, outputs| phone.open_request(now, serial, call, outputs));
             }
             EventKind::Cancel { clip, .. } => {
                 for serial in self.client.list_open_requests(clip) {
