@@ -7,7 +7,7 @@ airtime only at the peak. A prototype with one long deadline gained 8 points, bu
 was tuned for each workload.
 
 Figures are simulated, in percent. "Reference" is 2 cells, `mixed` 2 cells, and `feed` 1 cell with low renditions of 1/8, all of seed 1 and
-one run each, so a point is noise. **They have the further segments below, which the product lacks,** unless they say otherwise.
+one run each, so a point is noise. They have up to eight segments, unless they say otherwise.
 
 ## A play is a request whose segments have their own deadlines
 
@@ -27,8 +27,9 @@ A segment decodes only as a whole, and the fifth held everything after 18.2 s.
 | --- | --- |
 | Send the last segment stripe by stripe | Frames, XORs and reports deal in whole pieces, and a venue with small pieces has one stripe. Not built |
 | Send its source pieces in order | With 50 stripes a source piece is no range of time. Most cached pieces are recovery pieces, which would help only at the end, and each lost source piece would need that very piece from a sharer. Not built |
+| Further splits at 5.2 and 12.2 s instead, which give requests later playback times too | 4 `mixed` cells: 82.1 served and 54.9 coded, against 82.1 and 54.6. Ends at 7, 12, 19, 30 and 52 s gave `feed` 80.7 against 81.3 |
 | Segments of a fixed length, with a window of them in the planner | A request needs all at once, and its planning time grows with their number. Not built |
-| Up to four geometric segments after 18.2 s, each at least 1.4 times as late as it starts ([patch](streaming-segments.patch)) | A 60 s clip gets 7. A long clip needs a constant multiple of its playback rate: 1.9 at 240 s, 2.4 at 600 s |
+| **Up to four geometric segments after 18.2 s, each at least 1.4 times as late as it starts** | A 60 s clip gets 7. A long clip needs a constant multiple of its playback rate: 1.9 at 240 s, 2.4 at 600 s |
 
 The segments are part of the encoding, so a stored clip keeps its five, and its caches stay valid. It plays with the same code and promise,
 and its last segment is due as a whole. With the first price below, five segments refused 16.8% of the reference plays, and seven 10.4%.
@@ -38,18 +39,39 @@ and its last segment is due as a whole. With the first price below, five segment
 | Reference | 86.2 / 75.6 | 85.9 / 75.7 |
 | `mixed`, three seeds | 81.9 / 53.7; 76.6 / 43.1; 83.7 / 57.6 | 80.4 / 53.3; 76.5 / 43.6; 83.7 / 57.6 |
 
-**The patch is not applied, because it harms crowds of requests.** With 160 requests for one long, barely cached clip and a small origin, 54%
-were served instead of 100%: the booking for a sharer loss rose from 0.74 to 0.90 of the cap. The cause is probably that a flow costs the maximum
-over its requesters in each segment, and the sum of those maxima grows with the segments. Merging the demands of a request's last segments may fix it.
+### Crowds
 
-| Smooth share | Reference | `mixed` | `feed` |
-| --- | --- | --- | --- |
-| **Five segments** | 88.5 | 76.7 | 76.5 |
-| With the patch, 20 cells, one seed | 93.5 | 85.0 | 79.7, with a fifth of the search |
+The first attempt was reverted: of 160 requests for one long, barely cached clip, 54% were served instead of 100%. The guess was that a flow costs the
+maximum over its requesters in each segment, and that the sum of the maxima grows with the segments. A dump of the schedule refuted it: that sum was
+2,680 transmissions with eight segments, and 2,750 with five in a similar crowd.
 
-With five segments, an overloaded `demo` cell with clips of 96 s played 75% smoothly, and served 85% as requests: the price is tuned for the patch.
+The growth was in the scenario of the lossy receiver. On a full bus, the model gave airtime in deadline order, so that receiver's repetitions for the early
+segments took the airtime of the last one, which then overflowed to the origin once for each requester. With five segments the last was 80% of the clip, and
+what remained of it still covered the others.
 
-With the patch, the simulations took 10 to 20% more CPU time. An XOR group's member had a table entry for each of its 32 sets of segments. 256 sets would
+| Order of the airtime on a full bus | Crowds of 160, four cases | `crowd-overflow` |
+| --- | --- | --- |
+| Five segments, by deadline | 99 to 100 | 85.0 |
+| Eight segments, by deadline | 89 to 91 | 34.0 |
+| Passes at the quantiles of the delivery ratios, in flows of 8 receivers or more | 99 to 100 | 34.0: the crowd never got to 8 requests |
+| The repetitions that only a flow's worst receiver needs come last | 99 to 100 (two cases) | 36.4 |
+| **The same, also in the pass for what the links cannot carry** | | 93.7, as in release 0.4.0 |
+
+### Stored clips
+
+A stored clip would need a new encoding, and so a refill, to get these segments. An overloaded `demo` cell with clips of 96 s, mean of three seeds:
+
+| | Originals |
+| --- | --- |
+| Requests | 86.0 served |
+| Plays with five segments, and the price of plays | 78.9 smooth |
+| **Plays with five segments, and the price of requests** | 86.4 |
+| **Plays with eight segments** | 100 |
+
+A play therefore counts for the price of plays only if its last segment has at most three quarters of the clip. That keeps it for stored clips of 60 s, with which
+two reference cells played 88.5% smoothly.
+
+With eight segments, the simulations took 10 to 20% more CPU time. An XOR group's member had a table entry for each of its 32 sets of segments. 256 sets would
 have limited a cell to 255 coded requests, so a member now has two indexes into tables of 16, and takes the higher value.
 
 ## The price
@@ -96,9 +118,23 @@ On a lightly loaded bus, a segment opens 5 s before the previous one plays. Wait
 the booked one. The read-ahead grows with the load, because work ahead is what carries the peak. A fixed minimal read-ahead changed
 `feed` by less than a point.
 
+## The planner's time
+
+A play stays open three times as long as a request, so the pool of XOR groups grows: one reference cell had at most 23,000 groups with requests, and over 166,000
+with plays. In a real `feed` cell the planner's thread used half a core, a quarter of it to rank the pool. The search now tests fewer sets above a limit.
+
+| `feed`, seed 42 | Smooth | CPU seconds of the simulation |
+| --- | --- | --- |
+| No limit | 82.2 | 81 |
+| 40,000 groups, and a read-ahead of 0.6 s per percent of load instead of 1 s | 82.6 | 64 |
+| 20,000 | 81.3 | 50 |
+| 20,000, and 0.4 s; 0.15 s | 82.1; 80.4 | 49 |
+| 20,000, 0.4 s, and 1.2 times the measured rate | 75.5, and 6.4% stall | 52 |
+
+The limit is 30,000, which leaves the reference venue's requests their full search.
+
 ## Left
 
-- In `feed`, whole segments are 17% more than what the fans watch (56.5 against 48.4 GB per cell). Halving the taps without a smooth
-  original needs about 14% low renditions, and every price stalled plays below 16.7%. A placement that favors first segments is the next thing to try.
-- Three times as many requests are open, so the pool of XOR groups is larger, and a cell of plays takes about twice the CPU time of one of
-  requests. A third of that ranks groups. A fifth of the search saved 40%, and cost about a point; a replica that is short of CPU reduces it by itself.
+In that `feed` cell, 73.0% of the taps have a smooth original as requests, so halving the remainder needs 86.5%. The fans watch 32 GB, and the cell delivers 42 GB:
+about 17% more because a segment is due as a whole, and the rest is work ahead for fans who then leave. A looser price only stalls plays. Sixteen segments would
+halve the first part, but double the tables of the search. A placement that favors first segments is the next thing to try.

@@ -34,3 +34,9 @@ A waiting request also holds its reserves at the origin for longer. Two stored s
 to 34.2%. A cell now stops waiting for one deadline after a reserve has refused one of its requests. The table above predates that.
 
 That left one of the two at 34.2% with its own seed. Cells therefore never wait in a venue whose origin could not stand in for a full bus: 37.9% and 40.0%.
+
+The stored workload `crowd-overflow` fell from 93.7% to 85% in the same period, but not by waiting: it has no XOR, and serves the same share with waiting disabled.
+The cause was the order of the airtime for a lossy receiver ([streaming.md](streaming.md#crowds)).
+
+Waiting stays. The later completion moves no playback time and no deadline, and a fan who only watches has `play`. In return a lightly loaded cell has three times
+the coded share and a fifth less airtime.
