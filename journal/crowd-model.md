@@ -41,4 +41,4 @@ The rule allows no time for detection or decoding, so it leaves a late request i
 
 The new rule `link_over_cap` found an error at once: pieces that a phone had relayed before its own request counted as that request's origin bytes. They are now cache bytes.
 
-The stress preset `random-links` is separate from `random`, because the product does not pass it yet ([links.md](links.md#stress-sweeps)). [Its failures](bugs/slow-links-with-cell-fault.md) also corrected three errors of the rule above.
+The stress preset `random-links` found further bugs ([links.md](links.md#stress-sweeps)). [Their file](bugs/slow-links-with-cell-fault.md) has the present form of the rule above.

@@ -7,8 +7,6 @@ Suspicions of independent model testers and developers that no test has confirme
 | Area | Suspicion |
 | --- | --- |
 | Untrusted phones | Multicast senders are unauthenticated, and three colluding reporters exclude an honest sender. A phone can invent requests for the totals |
-| The checker | A reviewer holds that `check` excuses too many late requests on slow links: after a radio's partial loss it counts bytes that the bus then delivers, a brief pause of all sharers counts as a lost radio, and a connected phone is charged a handshake. Most of the fall in failed `random-links` seeds came with that rule |
-| Posters | They yield only on a measured link, and no test has an unmeasured one |
 | The tutorial | On a loaded machine, `readiness` sometimes reports all three clips as placed, so both tutorial tests fail. The first allocation may depend on whether `clip update` follows the publication within a second |
 | Origins' connections | In one run with 24 origins, placement's relays held three connections per phone. Their open fetches have since been limited, which no large run has checked |
 | Keys | After a rotation whose keys were not installed and a restore without origins, a recovery token got 401 once |

@@ -95,6 +95,36 @@ Unequal links thus cost 1.6 and 4.3 points against the target of 3; the loss of 
 The startup still misses 1 s. A third of the slow starts are in the first 5 s, when an idle bus lets every cell accept large originals that only the origin holds. Admission does not test their playback times against the origin.
 Two cells of `reference`, seed 31, serve 85.7% against 85.6% before, with a startup p99 of 0.50 s against 0.39 s; that pair also spans unrelated changes.
 
+## The second loss account
+
+Four cells of `crowd` with low renditions, seed 41, 1,500 requests; one simulation each. Served shares within a point are noise.
+
+| Code | Served | Played | Started within 1 s | Startup p99 below 100 ms |
+| --- | --- | --- | --- | --- |
+| Before | 71.1% | 100% | 85.1% | 3.76 s |
+| Busy slow links, and probes of 3 pieces | 71.8% | 100% | 82.7% | 4.13 s |
+| The sharer loss applies to running apps | 70.9% | 99.8% | 95.1% | 1.24 s |
+| That, and a playback overflow goes to links that carry it by its due time | 71.8% | 100% | 95.5% | 1.01 s |
+| That, and admission tolerates 15% of playback delay instead of 35% (not kept) | 70.9% | 99.3% | 94.3% | 1.48 s |
+
+The last two rows each add to the third. Most slow starts were not first segments: the third and fourth missed their playback times on a loaded bus.
+
+**A wrong guess.** Real replicas disconnect suspended phones, and the simulator does not, so only real planners reserved for a further loss of sharers. I expected that to explain much of the
+gap between them. With that model the simulator served 71.6% instead of 71.8%, and started far more requests in time, because it refused the originals with the largest shortfalls. It is now the model of both.
+
+**Where the other 28 points go**, in the fourth row:
+
+| Refused by | Points | Mean size | Held by no sharer |
+| --- | --- | --- | --- |
+| The price of airtime | 20.1 | 1.9 times an accepted clip | 35% |
+| The reserve for a sharer loss | 5.9 | 1.3 times | 49% |
+| The reserve for moves | 2.1 | 1.9 times | 39% |
+
+Both resources are full: the origin sends 93 to 96% of its cap, and the buses are busy for 88% of the time in which a request is open. The fans ask for 210 GB, and four buses carry 76 GB in 100 s.
+So the limit is the coding gain. A transmission has 1.44 terms, because a cell has 130 to 220 running sharers where placement expects 700, and an XOR needs one that holds every term.
+Clips below 100 MB are 90% served, and those above 200 MB 42%. The likely lever is a placement for the measured number of sharers, which was not tried. Seeds differ more than any change: 58 to 71% on unlimited links.
+A run of 20 cells, which has an outage reserve, did not finish for lack of CPU time, so the 59% of 45 cells has no account of its own.
+
 ## Stress sweeps
 
 `random-links`, on new seeds each time. [The bug's file](bugs/slow-links-with-cell-fault.md) has the causes, of which the checker's explain most of the first step.
@@ -107,11 +137,12 @@ Two cells of `reference`, seed 31, serve 85.7% against 85.6% before, with a star
 | Distrust of the first measurements, and the radio's stall | 300 | 1, since fixed |
 | The same with plays | 120 | 3 |
 
-The preset therefore stays separate from `random`.
+Those rows used a checker that excused too much. With the repaired one, 9 of 250 new seeds failed; [the fixes since](bugs/slow-links-with-cell-fault.md) have had no full sweep.
+Half of the seeds of every `random` preset now draw links.
 
 ## Not done
 
 - Fills and posters yield no measurement, and a fill pauses instead of following a rate.
-- A window for each sender that its receivers' reports grow.
+- A window for each sender that its receivers' reports grow. They only [replace an unheard relay](bugs/relay-with-slow-radio.md).
 - Admission does not add up the relays' links, and the final fetch ignores the rate.
 - A measurement before the first decision.

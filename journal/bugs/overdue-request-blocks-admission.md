@@ -15,12 +15,12 @@ Limiting the booking to the [measured link](../links.md) did not help a link tha
 
 | Request | Books | At the origin |
 | --- | --- | --- |
-| No grant for it, to any phone, has delivered a piece for 2 s | Its remainder over the time that it had at its admission | Keeps its rank |
+| Its phone reports, and no grant for it, to any phone, has delivered a piece for 2 s | Its remainder over the time that it had at its admission | Keeps its rank |
 | Overdue by 1 s, and receiving | The same | After all other rescues, before preemptible grants |
 | Overdue, and no piece for 2 s | Nothing, also on the bus | The same |
 
 The lower rank is what makes the missing booking safe when many links recover at once. Overdue requests still get the fifth of the cap that admission never books.
 
-**Rejected.** Postponing such a request, as after a suspension, only repeats the growth before each new deadline. An earlier draft also demoted hash fetches, which keep their rank.
+**Rejected.** Counting a silent phone as stalled lowered the reservation of a suspended one, unlike that of its next planner. Postponing such a request, as after a suspension, only repeats the growth before each new deadline. An earlier draft also demoted hash fetches, which keep their rank.
 
 **Tests.** `overdue_requests_without_a_link_leave_the_origin_to_new_ones` and its two neighbors (xorcast-planner); `overdue_request_waits_for_the_other_rescues` (xorcast-origin-core).

@@ -21,5 +21,5 @@ Without it, the same scripts play 13.9 s and read each poster within 0.03 s. Ano
 **Fix.** `phone/downlink.rs` divides the link. While a request is behind, posters get the measured rate less the pieces that are on order for deadlines, and at least a fifth of it.
 An unmeasured link limits nothing, and a fast one has room, which avoids the second regression. Posters are paced and never stopped, which bounds the first. The testers' scripts were not run again.
 
-**Tests.** `posters_leave_the_link_to_an_accepted_request` was the expected failure, and now has a measured link. `posters_get_what_the_fetches_for_a_deadline_leave_of_the_measured_link` checks the rates,
+**Tests.** `posters_leave_the_link_to_an_accepted_request` was the expected failure, and now has a measured link. A second case starts unmeasured. A link that the fetch never measures has no test, because it limits nothing by design. `posters_get_what_the_fetches_for_a_deadline_leave_of_the_measured_link` checks the rates,
 and `abandoned_poster_counts_as_in_flight_until_its_response` the part that was kept.

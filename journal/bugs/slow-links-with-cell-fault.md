@@ -16,15 +16,32 @@ State: open. The causes below are removed, and a remainder is rare.
 | No bus time was kept for a stall of the radio, although no slow link can make up for it | Admission tests the links with that stall |
 | A relay's fetch that ended after its own request counted as that request's origin bytes (`link_over_cap`, 4 of 300 seeds) | They are cache bytes |
 
-**Causes in the checker.** These explain most of the seeds, and no request is earlier for their correction.
+**The checker** was first loosened: after a partial loss it took the whole unreadable part as the remainder. A model's review found that this excused most failures, so it was repaired.
 
-- Suspended apps counted as sharers, so a cell without one running sharer had not lost its radio.
-- The origin's bytes counted as an upper bound of the remainder, which holds only if the radio delivers nothing. After a partial loss, the bound is now the unreadable part. That is loose for a clip that is readable only at its end; an exact remainder needs a new record.
-- The link's time included its handshake and its phone's pauses.
+| Rule for the remainder | Failed, of the 100 seeds from 16000000 |
+| --- | --- |
+| Only the origin's bytes | 10 |
+| The origin's bytes by the deadline, and what was missing then (overdue.csv) | 3 |
 
-**Result.** [links.md](../links.md#stress-sweeps) has the sweeps.
+The first rule is too strict: it blames a link of 0.2 Mbit/s for hundreds of megabits that a returning bus sent after the deadline. It remains for real runs, which have no such record.
+A pause of all sharers within the stall tolerance is no loss, and a handshake counts only if it outlasts the detection. The rule allows no inefficiency, so the product must keep such a link busy with useful pieces.
 
-**Remainder.** Since the preset has plays, 3 of the 120 seeds from 15004000 each have one late tap that the checker does not attribute to its link. In 15004114, a request with a round trip of 2 s is late by 0.3 s.
-The two plays, in 15004005 and 15004115, were not traced. [Another cause](first-measurements-overbook-bus.md) needs no fault of the cell.
+**Further causes**, from traces of the 12 failures among those 3 and 250 further seeds. The first six fixes together removed 10; they were not measured apart.
 
-**Tests** in xorcast-sim. `fault_of_a_cell_makes_no_request_late_on_unequal_links` has four of the first seeds. `fault_of_a_cell_makes_no_tap_late_on_a_link_that_barely_suffices` is expected to fail.
+| Cause | Fix |
+| --- | --- |
+| A link was given only what the schedule counted on, which is nothing in its last seconds | It is offered the bus's whole overflow |
+| A takeover cancelled pieces that were in transit, and the new planner granted them again | A slow link keeps them, and reports them as held |
+| After a stall, timeouts ran before the backlog was read, so both origins sent each piece | They wait 20 ms, once |
+| 48 pieces that a phone fetched without a planner blocked 0.5 Mbit/s for 25 s | That window lasts a second of the link |
+| A probe of 8 pieces took 9 s at 0.2 Mbit/s | It has 3 |
+| After the loss of a radio, an unmeasured link still got whole segments as preemptible work | It gets its window |
+| A distant phone's probes expired during its handshake | They last that much longer |
+| A phone's later request fetched its shortfall ahead of the earlier one | Relays fetch it, unless the link carries both |
+| Suspended apps counted as already lost, so nothing was reserved for a mass opt-out | [The loss applies to running apps](../links.md#the-second-loss-account) |
+
+**Remainder.** Each traced failure since then has a round trip of 1 s or more. Such a phone needs four round trips to connect and two to report its first measurement, and has 8 pieces on order meanwhile.
+Connecting at the acceptance, and letting the phone widen its own window, would remove that. [Another cause](first-measurements-overbook-bus.md) needs no fault of the cell.
+
+**Tests** in xorcast-sim. `fault_of_a_cell_makes_no_request_late_on_unequal_links` and `slow_link_stays_busy_after_a_fault_of_its_cell` have four seeds each.
+`fault_of_a_cell_makes_no_tap_late_on_a_link_that_barely_suffices` is expected to fail.

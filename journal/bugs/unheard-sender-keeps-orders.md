@@ -1,6 +1,6 @@
 # The planner kept ordering a clip's only holder, whose frames reached nobody
 
-State: open
+State: fixed
 
 An independent model tester (core) cut the radio link of one sharer in each of four cells, just after the other phones had requested a new clip that only it had watched.
 Its control connection still worked. Up to 35 of about 60 requests were late, and the origin sent 25 copies. 0.3.0 does the same.
@@ -38,7 +38,7 @@ Of 576 mock cells (36 settings, 16 seeds), 194 had a late request before, and no
 **Tests** in xorcast-planner, which failed without the fix: `requesters_that_do_not_hear_the_only_holder_share_a_relayed_copy`, `unheard_holder_makes_no_request_late_after_its_exclusions_end` and `unheard_only_relay_makes_no_request_late`.
 `receivers_that_cause_exclusions_stay_within_the_sum_of_their_airtime_allowances` keeps the bound.
 
-**Still open.** An unheard relay that is one of several keeps its grants, because phones report the frames that they hear as one count, not by sender. With two relays, that costs up to 5 origin copies on average,
-and made requests late in 2 of 96 mock cells, both at the lowest origin cap. With three or more, none was late. No fix was tried, and it was not run on real processes.
-`unheard_one_of_two_relays_makes_no_request_late` shows it, and is marked as expected to fail.
-Since relays are chosen by their links, its first 16 seeds pass, so it has 256. The cause is unchanged.
+**One of several relays** kept its grants, because phones report the frames that they hear as one count, not by sender. With two relays, that cost up to 5 origin copies on average,
+and made requests late in 2 of 96 mock cells, both at the lowest origin cap. With three or more, none was late. It is now [found by the piece sets](relay-with-slow-radio.md), which was not run on real processes.
+`unheard_one_of_two_relays_makes_no_request_late` was the expected failure.
+Since relays are chosen by their links, its first 16 seeds pass, so it has 256.
