@@ -274,6 +274,7 @@ The manual states these, and their tests keep their assertions.
 - [Honest requests exhausted the planner's limits](bugs/planner-limits-exhausted.md)
 - [A request's last piece waited in a playback fetch at a saturated origin](bugs/playback-fetch-delays-rescue.md)
 - [A playlist without its extension was published alone, and its takedown removed other videos](bugs/playlist-without-extension.md)
+- [One small poster displaced most of a small cache](bugs/poster-displaces-small-cache.md)
 - [Posters exceeded the quota](bugs/posters-exceed-quota.md)
 - [The probe of the origins asks only the phones of one replica](bugs/probe-asks-one-replica.md)
 - [The probe of other phones erases the failover that protects an origin](bugs/probe-erases-failover.md)

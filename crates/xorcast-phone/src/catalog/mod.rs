@@ -29,7 +29,6 @@ use self::currency::Currency;
 pub use self::events::{CatalogEvent, CatalogEvents};
 pub(crate) use self::names::is_extension_of;
 use self::posters::PosterRequests;
-pub(crate) use self::posters::RESERVATION_STEP_BYTES;
 use self::replicas::Replicas;
 use self::store::CatalogStore;
 pub use self::types::{CatalogClip, CatalogRendition, CatalogSubtitles, Poster, PosterError};

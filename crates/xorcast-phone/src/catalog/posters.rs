@@ -24,8 +24,6 @@ const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(4);
 const MIN_ATTEMPT_COUNT: usize = 3;
 const DOWNLINK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const PREFETCH_RETRY_INTERVAL: Duration = Duration::from_secs(30);
-/// The storage for posters is reserved in these steps, so that few changes of the catalog change the cache's quota.
-pub(crate) const RESERVATION_STEP_BYTES: u64 = 1 << 20;
 
 pub(super) struct PosterRequests {
     receivers: Mutex<BTreeMap<Hash, Vec<oneshot::Sender<Bytes>>>>,
@@ -99,8 +97,7 @@ impl Catalog {
 
     /// Returns the part of the quota that the listing's posters take.
     pub(crate) fn count_reserved_bytes(&self) -> u64 {
-        let total_bytes: u64 = self.list_posters().iter().map(|poster| u64::from(poster.size_bytes)).sum();
-        total_bytes.next_multiple_of(RESERVATION_STEP_BYTES)
+        self.list_posters().iter().map(|poster| u64::from(poster.size_bytes)).sum()
     }
 
     /// Posters may use `available_bytes`. Those that are stored can also stay within `reserved_bytes`.
