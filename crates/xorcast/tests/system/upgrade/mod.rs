@@ -275,11 +275,6 @@ fn close_match_for_change(line: &str) -> String {
 /// Applies the changelog's upgrade steps: a tutorial restores a backup that lacks later writes, and changes a match's servers.
 async fn check_release_tutorial(release: &str) {
     let page = fs::read_to_string(extract_archive(release).path().join("match-week.md")).unwrap();
-    // A poster leaves the tutorial's phones no space for two clips, which earlier releases reported as 100%.
-    let page = match page.contains("--poster") {
-        true => page.replace("100% of pieces recorded.", "their assigned pieces recorded.\n2 clips are on no phone."),
-        false => page,
-    };
     let page = page.replace("\nxorcast restore ", "\nxorcast restore --accept-data-loss ");
     crate::match_week::check_tutorial(&String::from_iter(page.lines().map(close_match_for_change))).await;
 }
