@@ -1,14 +1,12 @@
 //! What passes between the state machines and their driver.
 
-use std::collections::BTreeMap;
-
 use minicbor::{Decode, Encode};
 use xorcast_coding::{SigningKey, VerifyingKey};
 use xorcast_proto::{
     CellId, CoordinatorMessage, Epoch, PhoneId, PhoneMessage, ReplicaIndex, Timestamp, VenueParameters,
 };
 
-use crate::replica::{CommitStatus, LostConnectionBatch};
+use crate::replica::{CommitStatus, LostConnectionBatch, TableChanges, TableRevision};
 use crate::{AllocationJob, Command, Response};
 
 /// One replica's settings. While it runs, only the rates can rise, and the forecast of requests can change.
@@ -198,10 +196,13 @@ pub struct Heartbeat {
     /// The origins whose reports the sender receives.
     #[cbor(n(8), with = "minicbor::bytes")]
     pub(crate) reporting_origins: Vec<u8>,
-    #[n(9)]
-    pub(crate) planners: BTreeMap<CellId, PlannerSummary>,
     #[n(10)]
     pub(crate) lost_connections: Option<LostConnectionBatch>,
     #[n(11)]
     pub(crate) commit_status: CommitStatus,
+    #[n(12)]
+    pub(crate) planner_changes: TableChanges,
+    /// The revision of the sender's copy of the receiver's planners.
+    #[n(13)]
+    pub(crate) acknowledged_planners: TableRevision,
 }

@@ -18,6 +18,7 @@ use xorcast_proto::{CellId, ReplicaIndex, Timestamp};
 
 use super::commit_monitor::{CommitMonitor, CommitStatus};
 use super::lost_connections::LostConnections;
+use super::planner_tables::{PlannerTable, TableCopy};
 use crate::{CellInput, ControlConfig, Heartbeat, Output, OwnershipView, PlannerSummary, list_successors};
 
 /// A replica that has just become eligible claims no cell until the others have had this long to report theirs.
@@ -44,8 +45,8 @@ pub(super) struct FailureDetector {
     started_at: Timestamp,
     pub(super) is_available: bool,
     pub(super) is_leader: bool,
-    /// The cells that this replica plans.
-    pub(super) planners: BTreeMap<CellId, PlannerSummary>,
+    pub(super) planners: PlannerTable,
+    peer_planners: BTreeMap<ReplicaIndex, TableCopy>,
     pub(super) reporting_origins: Vec<u8>,
     pub(super) lost_connections: LostConnections,
     pub(super) commits: CommitMonitor,
@@ -70,7 +71,8 @@ impl FailureDetector {
             started_at: now,
             is_available: true,
             is_leader: false,
-            planners: BTreeMap::new(),
+            planners: PlannerTable::new(now),
+            peer_planners: BTreeMap::new(),
             reporting_origins: Vec::new(),
             lost_connections: LostConnections::default(),
             commits: CommitMonitor::default(),
@@ -93,7 +95,7 @@ impl FailureDetector {
 
     /// A takeover helps only open requests, and only if no other replica is overloaded too.
     pub(super) fn record_starvation(&mut self, now: Timestamp) {
-        if self.planners.values().any(|planner| planner.has_open_requests)
+        if self.planners.get_summaries().values().any(|planner| planner.has_open_requests)
             && !self.list_reachable_peers(now).any(|peer| peer.is_overloaded)
         {
             self.starved_until = now + STARVATION_MEMORY;
@@ -125,8 +127,12 @@ impl FailureDetector {
         let is_reordered =
             self.list_reachable_peers(now).any(|peer| peer.sender == sender && peer.sent_at > heartbeat.sent_at);
         if sender != self.config.replica && sender.0 < self.config.replica_count && !is_reordered {
+            // The peer would seem to plan no cell. It sends all of its planners once it has heard of this restart.
+            if !self.peer_planners.entry(sender).or_default().try_apply_changes(&heartbeat.planner_changes) {
+                return;
+            }
             if self.heartbeats.get(&sender).is_some_and(|previous| previous.started_at != heartbeat.started_at) {
-                let cells = self.planners.keys();
+                let cells = self.planners.get_summaries().keys();
                 outputs.extend(cells.map(|&cell| Output::Cell { cell, input: CellInput::PeerRestarted(sender) }));
             }
             if self.heartbeats.get(&sender).is_some_and(|last| heartbeat.sent_at - last.sent_at >= MIN_HEARTBEAT_GAP) {
@@ -153,6 +159,7 @@ impl FailureDetector {
         let acknowledged = self.list_reachable_peers(now).filter_map(|peer| peer.acknowledged).min();
         let lost_connections = self.lost_connections.update_batch(now, acknowledged);
         for replica in (0..self.config.replica_count).map(ReplicaIndex).filter(|&replica| replica != sender) {
+            let acknowledged_planners = self.heartbeats.get(&replica).map(|peer| peer.acknowledged_planners);
             let heartbeat = Heartbeat {
                 sender,
                 started_at: self.started_at,
@@ -163,7 +170,8 @@ impl FailureDetector {
                 is_overloaded: now < self.overloaded_until,
                 reaches_leader: self.reaches_leader(now),
                 reporting_origins: self.reporting_origins.clone(),
-                planners: self.planners.clone(),
+                planner_changes: self.planners.list_changes(acknowledged_planners.unwrap_or_default()),
+                acknowledged_planners: self.peer_planners.get(&replica).map(|copy| copy.revision).unwrap_or_default(),
                 lost_connections: lost_connections.clone(),
                 commit_status: self.commits.get_status(now),
             };
@@ -241,7 +249,7 @@ impl FailureDetector {
         let mut peer_planners = vec![(None::<PlannerSummary>, false); self.views.len()];
         let get_rank = |planner: PlannerSummary| (planner.phone_count > 0, planner.epoch);
         for peer in self.list_reachable_peers(now) {
-            for (cell, &planner) in &peer.planners {
+            for (cell, &planner) in &self.peer_planners[&peer.sender].summaries {
                 if let Some((best, is_overloaded)) = peer_planners.get_mut(cell.0 as usize) {
                     *best = best.filter(|&best| get_rank(best) > get_rank(planner)).or(Some(planner));
                     *is_overloaded |= peer.is_overloaded;

@@ -11,6 +11,7 @@ mod lost_connections;
 mod notification_pass;
 mod origin_monitor;
 mod peer_returns;
+mod planner_tables;
 mod proposals;
 mod reports;
 mod retirements;
@@ -26,6 +27,7 @@ use leader::LeaderDuties;
 pub(crate) use lost_connections::LostConnectionBatch;
 use origin_monitor::OriginMonitor;
 use peer_returns::PeerReturns;
+pub(crate) use planner_tables::{TableChanges, TableRevision};
 use proposals::ProposalQueue;
 use reports::{ReportBatcher, ReportMessage};
 use retirements::RetirementNotifier;
@@ -142,7 +144,7 @@ impl Replica {
         self.detector.send_heartbeats(now, outputs);
         for peer in (0..self.config.replica_count).map(ReplicaIndex).filter(|&peer| peer != self.config.replica) {
             if self.detector.is_reachable(now, peer) && self.peer_returns.record_contact(now, peer) {
-                let cells = self.detector.planners.keys();
+                let cells = self.detector.planners.get_summaries().keys();
                 outputs.extend(cells.map(|&cell| Output::Cell { cell, input: CellInput::PeerRestarted(peer) }));
             }
         }
@@ -186,7 +188,7 @@ impl Replica {
     }
 
     pub fn list_planned_cells(&self) -> Vec<CellId> {
-        self.detector.planners.keys().copied().collect()
+        self.detector.planners.get_summaries().keys().copied().collect()
     }
 
     pub fn count_connected_phones(&self) -> usize {
@@ -270,8 +272,7 @@ impl Replica {
     }
 
     fn update_planner(&mut self, now: Timestamp, cell: CellId, summary: Option<PlannerSummary>) {
-        let previous = self.detector.planners.remove(&cell);
-        self.detector.planners.extend(summary.map(|summary| (cell, summary)));
+        let previous = self.detector.planners.set_summary(cell, summary);
         // The previous planner should stop before the new one starts.
         if summary.map(|summary| summary.epoch) > previous.map(|previous| previous.epoch) {
             self.detector.next_heartbeat_at = now;
