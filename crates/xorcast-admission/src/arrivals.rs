@@ -8,6 +8,9 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::{Deserialize, Serialize};
 use xorcast_proto::{CellId, Timestamp};
 
+use crate::PeakClaim;
+use crate::peak_claims::PeakClaims;
+
 /// Costs are counted in classes of geometrically growing width. Stored reports depend on it.
 const CLASSES_PER_DOUBLING: f64 = 12.0;
 /// Lower costs share one class.
@@ -99,6 +102,9 @@ pub struct ArrivalReport {
     /// From [`get_second`].
     pub second: u64,
     pub totals: ArrivalCounts,
+    /// The highest claim since the previous report.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub peak_claim: Option<PeakClaim>,
 }
 
 pub fn get_second(time: Timestamp) -> u64 {
@@ -119,12 +125,17 @@ pub struct ArrivalHistory {
     /// The venue's requests in `last_second` and in each earlier second.
     second_counts: VecDeque<u64>,
     last_second: u64,
+    #[serde(default)]
+    pub(crate) peak_claims: PeakClaims,
 }
 
 impl ArrivalHistory {
-    pub fn record_report(&mut self, &ArrivalReport { cell, second, ref totals }: &ArrivalReport) {
+    pub fn record_report(&mut self, &ArrivalReport { cell, second, ref totals, peak_claim }: &ArrivalReport) {
         let (cell, mut added) = (self.cells.entry(cell).or_default(), totals.clone());
         added.combine(&cell.totals, u64::saturating_sub);
+        if let Some(claim) = peak_claim.filter(|_| added.count_requests() > 0) {
+            self.peak_claims.record_claim(second, claim);
+        }
         cell.totals.combine(totals, u64::max);
         cell.recent_count = cell.recent_count.saturating_add(added.count_requests());
         self.recent.combine(&added, u64::saturating_add);

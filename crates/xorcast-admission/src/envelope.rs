@@ -42,6 +42,8 @@ pub struct Envelope {
     pub(crate) piece_bytes: f64,
     pub(crate) cell_count: u32,
     pub(crate) outage_count: u32,
+    /// Movers can go to a cell without a radio.
+    pub(crate) has_partial_radio: bool,
     /// The tolerated stall of a radio if the origin must make up for it, and otherwise 0.
     pub(crate) radio_stall_s: f64,
     pub(crate) moving_share: f64,
@@ -78,6 +80,7 @@ impl Envelope {
             piece_bytes,
             cell_count,
             outage_count,
+            has_partial_radio: parameters.has_partial_radio(),
             radio_stall_s: if outage_count > 0 { parameters.tolerated_stall_s } else { 0.0 },
             moving_share: if is_peering && cell_count > 1 { parameters.tolerated_moving_share } else { 0.0 },
             usable_time_share: get_usable_time_s(parameters.deadline_s).max(0.0) / parameters.deadline_s,

@@ -13,6 +13,7 @@ fn build_catalog(clip_count: u32) -> Vec<ClipForecast> {
         content: ContentId(rank),
         encoding_hash: [0; 32],
         rendition: xorcast_proto::Rendition::Original,
+        low_content: None,
         source_piece_count: 2000 + rank * 37 % 480,
         forecast_weight: f64::from(rank).powf(-0.8),
     };

@@ -4,9 +4,8 @@ use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use xorcast_proto::{ContentId, Hash, Layout, Rendition, VenueParameters};
 
-use crate::low_rendition::allocate_low_renditions;
 use crate::minimums::Constraints;
-use crate::optimizer::Optimizer;
+use crate::renditions::RenditionDivider;
 use crate::storage::count_rebuilding_copies;
 
 /// [`ClipAllocation::millipiece_count`] of one piece.
@@ -18,6 +17,8 @@ pub struct ClipForecast {
     pub content: ContentId,
     pub encoding_hash: Hash,
     pub rendition: Rendition,
+    /// The low rendition of an original, if it has one.
+    pub low_content: Option<ContentId>,
     pub source_piece_count: u32,
     /// The clip's popularity on any scale, equal in both renditions. A value that is negative or not finite counts as 0.
     pub forecast_weight: f64,
@@ -50,7 +51,7 @@ pub struct Allocation {
     pub typical_quota_bytes: u64,
     /// Whether storage beyond a clip's redundancy has no use except for cache hits, as in the schemes without XOR.
     pub prefers_whole_clips: bool,
-    /// Every clip of the input, by descending priority, and the low renditions last.
+    /// Every clip of the input, by descending priority.
     pub clips: Vec<ClipAllocation>,
     /// Millionths of a clip that a typical phone stores if the forecast sharers can just rebuild it.
     #[serde(default)]
@@ -58,6 +59,9 @@ pub struct Allocation {
     /// Whether it follows the demand of a live match, so that phones replace pieces of older clips for it.
     #[serde(default)]
     pub is_learned: bool,
+    /// In a venue without a radio, the share of its network that a burst would need if it took only low renditions.
+    #[serde(default)]
+    pub low_load_percent: u16,
 }
 
 /// Returns the allocation of `parameters.scheme` for `clips`.
@@ -72,7 +76,7 @@ pub fn allocate_storage(parameters: &VenueParameters, clips: &[ClipForecast], fr
 ///
 /// The other clips come first with what lets a cell rebuild them after the tolerated sharer loss. A cell fetches each
 /// placed piece once, so their layouts have at most [`MAX_TOP_UP_EXPANSION`](crate::MAX_TOP_UP_EXPANSION) times `k`.
-/// The `origin` scheme has no radio, and downloads each for at most [`TOP_UP_DURATION_S`](crate::TOP_UP_DURATION_S).
+/// Without a radio, a phone downloads each for at most [`TOP_UP_DURATION_S`](crate::TOP_UP_DURATION_S).
 pub fn allocate_top_up(
     parameters: &VenueParameters,
     clips: &[ClipForecast],
@@ -99,20 +103,16 @@ pub(crate) fn build_allocation(
     constraints: &Constraints,
     prefers_whole_clips: Option<bool>,
 ) -> Allocation {
-    let (originals, low_renditions): (Vec<_>, Vec<_>) =
-        clips.iter().partition(|clip| clip.rendition == Rendition::Original);
-    let (low_renditions, low_bytes) = allocate_low_renditions(parameters, &low_renditions, constraints);
-    let typical_quota_bytes = parameters.typical_quota_bytes.saturating_sub(low_bytes);
-    let original_parameters = VenueParameters { typical_quota_bytes, ..parameters.clone() };
-    let (originals, prefers_whole_clips) =
-        Optimizer::new(&original_parameters, &originals).allocate_best(constraints, prefers_whole_clips);
+    let divider = RenditionDivider::new(parameters, clips, constraints, prefers_whole_clips);
+    let division = divider.find_division();
     let rebuild_fraction = count_rebuilding_copies(parameters) / f64::from(parameters.phones_per_cell.max(1));
     Allocation {
         piece_bytes: parameters.geometry.piece_bytes(),
         typical_quota_bytes: parameters.typical_quota_bytes,
-        prefers_whole_clips,
-        clips: [originals, low_renditions].concat(),
+        prefers_whole_clips: division.prefers_whole_clips,
+        clips: divider.list_clips(&division),
         rebuild_millionths: (rebuild_fraction.min(1.0) * 1e6) as u32,
         is_learned: false,
+        low_load_percent: if parameters.has_radio() { 0 } else { (100.0 * division.low_outcome.load_share) as u16 },
     }
 }

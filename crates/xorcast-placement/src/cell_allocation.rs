@@ -1,4 +1,4 @@
-//! The division of the quota in cells whose forecast differs from the venue's (journal/cell-allocations.md).
+//! The division of the quota in cells whose forecast or network differs from the venue's (journal/cell-allocations.md).
 //!
 //! Layouts are the venue's, so a phone's pieces are valid in every cell, and a change of its ticket invalidates none.
 
@@ -14,10 +14,13 @@ use crate::{Allocation, ClipAllocation, ClipForecast};
 pub struct CellAllocation {
     /// An index into the venue's clips, and that clip's `millipiece_count`, by descending priority.
     clips: Vec<(u32, u32)>,
+    /// The cells have no radio, so their phones prefer whole clips in any venue.
+    #[serde(default)]
+    lacks_radio: bool,
 }
 
 impl Allocation {
-    /// Returns the allocation for cells with the forecast of `clips`, each of which `self` must have.
+    /// Returns the allocation for cells with `parameters` and the forecast of `clips`, each of which `self` must have.
     /// Versions from `first_live_content` on get the minimums of a top-up.
     pub fn allocate_for_cells(
         &self,
@@ -33,7 +36,7 @@ impl Allocation {
         let allocation = build_allocation(parameters, clips, &constraints, Some(self.prefers_whole_clips));
         let indexes: FxHashMap<_, _> = self.clips.iter().map(|clip| clip.layout.content).zip(0..).collect();
         let clips = allocation.clips.iter().map(|clip| (indexes[&clip.layout.content], clip.millipiece_count));
-        CellAllocation { clips: clips.collect() }
+        CellAllocation { clips: clips.collect(), lacks_radio: !parameters.has_radio() }
     }
 
     /// Returns `self` with the piece counts of `cell_allocation`, a result of [`Self::allocate_for_cells`].
@@ -41,6 +44,8 @@ impl Allocation {
         let build_clip = |&(index, millipiece_count): &(u32, u32)| {
             Some(ClipAllocation { millipiece_count, ..*self.clips.get(index as usize)? })
         };
-        Self { clips: cell_allocation.clips.iter().filter_map(build_clip).collect(), ..*self }
+        let (clips, lacks_radio) =
+            (cell_allocation.clips.iter().filter_map(build_clip).collect(), cell_allocation.lacks_radio);
+        Self { clips, prefers_whole_clips: self.prefers_whole_clips || lacks_radio, ..*self }
     }
 }

@@ -12,13 +12,13 @@ mod assignment;
 mod cell_allocation;
 mod complete;
 mod coverage;
-mod low_rendition;
 mod minimums;
 mod model;
 mod obsolete_layouts;
 mod optimizer;
 mod permutation;
 mod piece_list;
+mod renditions;
 mod storage;
 
 pub use allocation::*;

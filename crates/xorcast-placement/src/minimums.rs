@@ -4,7 +4,7 @@
 //! more pieces before a cell can rebuild the clip.
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use xorcast_proto::{ContentId, Layout, Scheme, SubsetFamily, VenueParameters, to_bytes_per_second};
+use xorcast_proto::{ContentId, Layout, SubsetFamily, VenueParameters, to_bytes_per_second};
 
 use crate::storage::{SURVIVING_COPY_COUNT, count_placed_pieces, get_surviving_share};
 use crate::{ClipAllocation, PIECE_OVERHEAD_BYTES, estimate_available_pieces};
@@ -12,7 +12,7 @@ use crate::{ClipAllocation, PIECE_OVERHEAD_BYTES, estimate_available_pieces};
 /// Limit on `n / k` of a clip that is placed over the radio. It leaves room below two copies per cell for signatures
 /// and for the pieces of relays that fail.
 pub const MAX_TOP_UP_EXPANSION: f64 = 1.5;
-/// In the `origin` scheme, a clip that is published during a match takes at most this long at the origin cap.
+/// Without a radio, a clip that is published during a match takes at most this long at the origin cap or its channel's rate.
 pub const TOP_UP_DURATION_S: f64 = 300.0;
 const MAX_REBUILD_COPY_COUNT: u32 = 24;
 /// A layout without redundancy counts as rebuildable with this share of its pieces.
@@ -46,7 +46,7 @@ impl Constraints {
     ) -> ClipLimits {
         let Layout { content, source_piece_count, family, .. } = optimum.layout;
         let (is_live, source_count) = (self.live_contents.contains(&content), f64::from(source_piece_count));
-        let is_broadcast = is_live && parameters.scheme != Scheme::Origin;
+        let is_broadcast = is_live && parameters.has_radio();
         let layout = match self.frozen_layouts.get(&content) {
             Some(&layout) => layout,
             None if is_broadcast && !optimum.is_whole() && family != SubsetFamily::Random => Layout {
@@ -56,7 +56,7 @@ impl Constraints {
             None => optimum.layout,
         };
         let mut limits = ClipLimits { layout, live_fraction: 0.0, rebuild_fraction: 0.0, max_fraction: 1.0 };
-        if parameters.scheme == Scheme::Origin {
+        if !parameters.has_radio() {
             limits.max_fraction = if is_live { (count_top_up_pieces(parameters) / source_count).min(1.0) } else { 1.0 };
             return limits;
         }
@@ -97,5 +97,10 @@ pub(crate) fn find_rebuild_fraction(parameters: &VenueParameters, layout: &Layou
 fn count_top_up_pieces(parameters: &VenueParameters) -> f64 {
     let phone_count = (f64::from(parameters.cell_count) * f64::from(parameters.phones_per_cell)).max(1.0);
     let byte_count = to_bytes_per_second(parameters.origin_mbit_s) * TOP_UP_DURATION_S / phone_count;
+    let channel_bytes = to_bytes_per_second(parameters.channel_mbit_s) * TOP_UP_DURATION_S;
+    let byte_count = match parameters.channel_mbit_s {
+        0.0 => byte_count,
+        _ => byte_count.min(channel_bytes / f64::from(parameters.phones_per_channel.max(1))),
+    };
     byte_count / (parameters.geometry.piece_bytes() + PIECE_OVERHEAD_BYTES) as f64
 }

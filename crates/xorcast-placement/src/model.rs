@@ -4,8 +4,8 @@
 //! tolerated sharer loss. Each has the price at which the accepted requests fit it. The constants are fitted to the
 //! simulator (journal/allocation.md). The model's figures select an allocation, and are never reported.
 
-use xorcast_admission::Envelope;
 use xorcast_admission::time_budget::get_usable_time_s;
+use xorcast_admission::{Envelope, HEADROOM};
 use xorcast_proto::{Scheme, SubsetFamily, VenueParameters, to_bytes_per_second};
 
 use crate::coverage::estimate_missing_share;
@@ -80,14 +80,20 @@ pub(crate) struct CellModel<'a> {
 
 impl<'a> CellModel<'a> {
     pub(crate) fn new(parameters: &'a VenueParameters, demands: &[ClipDemand]) -> Self {
-        let is_peering = parameters.scheme != Scheme::Origin;
+        let is_peering = parameters.has_radio();
         let envelope = Envelope::new(parameters, is_peering);
         let goodput_mbit_s = if is_peering { parameters.bus_mbit_s * (1.0 - parameters.bus_loss) } else { 0.0 };
         let bus_rate = to_bytes_per_second(goodput_mbit_s) / parameters.geometry.piece_bytes() as f64;
-        let origin_rate = envelope.origin_share_rate;
+        // The origin's pieces cross the cell's part of the Wi-Fi channels, each of which has too few requests to stay full.
+        let channel_count = f64::from(parameters.phones_per_cell) / f64::from(parameters.phones_per_channel.max(1));
+        let channel_rate = match parameters.channel_mbit_s {
+            0.0 => f64::INFINITY,
+            mbit_s => HEADROOM * channel_count * to_bytes_per_second(mbit_s) / parameters.geometry.piece_bytes() as f64,
+        };
+        let origin_rate = envelope.origin_share_rate.min(channel_rate);
         let rates = [
             AIRTIME_EFFICIENCY * (bus_rate + origin_rate),
-            origin_rate * envelope.estimate_unreserved_share(),
+            (envelope.origin_share_rate * envelope.estimate_unreserved_share()).min(channel_rate),
             origin_rate,
         ];
         let window_s = get_usable_time_s(parameters.deadline_s).max(1.0);
@@ -117,7 +123,7 @@ impl<'a> CellModel<'a> {
     pub(crate) fn estimate_piece_cost(&self, storage: ClipStorage, load: CellLoad) -> PieceCost {
         let ClipStorage { fraction, expansion, family, is_coded } = storage;
         let (phone_count, deficit) = (f64::from(self.parameters.phones_per_cell.max(1)), 1.0 - fraction);
-        if self.parameters.scheme == Scheme::Origin {
+        if !self.parameters.has_radio() {
             return PieceCost { amounts: [deficit, 0.0, 0.0], xor_gain: 1.0 };
         }
         let estimate_shortfall = |sharing_share: f64| {
@@ -140,7 +146,7 @@ impl<'a> CellModel<'a> {
 
     /// Returns what one request uses of each resource, in clips of the mean size.
     fn estimate_usage(&self, demand: ClipDemand, cost: PieceCost) -> PerResource {
-        let is_multicast = !matches!(self.parameters.scheme, Scheme::Origin | Scheme::Unicast);
+        let is_multicast = self.parameters.has_radio() && self.parameters.scheme != Scheme::Unicast;
         let efficiency = if is_multicast { MULTICAST_EFFICIENCY } else { 0.0 };
         let overlap_count = efficiency * demand.request_count * self.concurrent_share;
         let receiver_counts = [cost.xor_gain, 1.0, 1.0].map(|count| count + overlap_count);
@@ -152,6 +158,15 @@ impl<'a> CellModel<'a> {
     pub(crate) fn estimate_surplus(&self, demand: ClipDemand, cost: PieceCost, load: CellLoad) -> f64 {
         let price = sum_prices(self.estimate_usage(demand, cost), load.prices);
         demand.request_count * (1.0 - price / get_smooth_maximum(price))
+    }
+
+    /// Returns the share of the airtime, which includes the origin's rate, that all requests would need.
+    pub(crate) fn estimate_load_share(&self, demands: &[ClipDemand], costs: impl Iterator<Item = PieceCost>) -> f64 {
+        let amounts = demands
+            .iter()
+            .zip(costs)
+            .map(|(&demand, cost)| demand.request_count * self.estimate_usage(demand, cost)[0]);
+        amounts.sum::<f64>() / self.capacities[0].max(f64::MIN_POSITIVE)
     }
 
     /// Moves `load` towards the one that results if each clip has its element of `costs`, and returns the accepted share

@@ -4,7 +4,7 @@
 //! get the quota. The result changes the prices, and rounds with a falling step size let the two converge. The
 //! allocation is the last round's order of increases, after the minimums of [`Constraints`], cut at the quota.
 
-use xorcast_proto::{Scheme, SubsetFamily, VenueParameters};
+use xorcast_proto::{SubsetFamily, VenueParameters};
 
 use crate::minimums::{ClipLimits, Constraints};
 use crate::model::{CellLoad, CellModel, ClipDemand};
@@ -60,6 +60,14 @@ impl Solution {
     }
 }
 
+/// The model's estimates for the forecast burst.
+#[derive(Clone, Copy)]
+pub(crate) struct Outcome {
+    pub refused_share: f64,
+    /// The share of the bus and the origin that all requests would need.
+    pub load_share: f64,
+}
+
 /// An increase of one clip's fraction.
 struct Step {
     clip_index: usize,
@@ -112,12 +120,20 @@ impl<'a> Optimizer<'a> {
 
     /// Returns the best allocation in which every clip has at least `min_copy_count` copies, as far as they fit.
     /// Its pieces have second holders if the further copies for them fit too.
-    pub(crate) fn allocate_above(mut self, constraints: &Constraints, mut min_copy_count: f64) -> Vec<ClipAllocation> {
+    pub(crate) fn allocate_above(
+        mut self,
+        constraints: &Constraints,
+        mut min_copy_count: f64,
+    ) -> (Vec<ClipAllocation>, Outcome) {
         let copy_factor = SpreadHolders::Two.count_copies(self.parameters) / count_spread_copies(self.parameters);
         if self.has_storage_for(copy_factor * min_copy_count) {
             (self.holders, min_copy_count) = (SpreadHolders::Two, copy_factor * min_copy_count);
         }
-        self.build_allocation(&self.find_solution(self.coded_family, min_copy_count), constraints)
+        let solution = self.find_solution(self.coded_family, min_copy_count);
+        let costs = solution.storage.iter().map(|&clip| self.model.estimate_piece_cost(clip, solution.load));
+        let load_share = self.model.estimate_load_share(&self.demands, costs);
+        let refused_share = if self.clips.is_empty() { 0.0 } else { 1.0 - solution.served_share };
+        (self.build_allocation(&solution, constraints), Outcome { refused_share, load_share })
     }
 
     fn find_best_solution(&self) -> Solution {
@@ -176,7 +192,7 @@ impl<'a> Optimizer<'a> {
     fn find_covering_solution(&self, coded_family: Option<SubsetFamily>) -> Solution {
         let best = self.find_solution(coded_family, 0.0);
         let copy_count = count_covering_copies(self.parameters);
-        if self.parameters.scheme == Scheme::Origin || !self.has_storage_for(copy_count) {
+        if !self.parameters.has_radio() || !self.has_storage_for(copy_count) {
             return best;
         }
         let covering = self.find_solution(coded_family, copy_count);
@@ -316,8 +332,11 @@ impl<'a> Optimizer<'a> {
     }
 }
 
+pub(crate) fn read_weight(clip: &ClipForecast) -> f64 {
+    if clip.forecast_weight.is_finite() { clip.forecast_weight.max(0.0) } else { 0.0 }
+}
+
 fn list_demands(parameters: &VenueParameters, clips: &[ClipForecast]) -> Vec<ClipDemand> {
-    let read_weight = |clip: &ClipForecast| if clip.forecast_weight.is_finite() { clip.forecast_weight } else { 0.0 };
     let max_weight = clips.iter().map(read_weight).fold(f64::MIN_POSITIVE, f64::max);
     let get_weight = |clip| (read_weight(clip) / max_weight).max(MIN_RELATIVE_WEIGHT);
     let forecast_count = (f64::from(parameters.phones_per_cell) * parameters.forecast_request_share).max(1.0);

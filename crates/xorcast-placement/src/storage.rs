@@ -72,7 +72,7 @@ impl ClipStorage {
         let role_count = parameters.phones_per_cell.max(1);
         let (copy_count, balanced) = (fraction * f64::from(role_count), SubsetFamily::Balanced { role_count });
         let (expansion, family) = match coded_family {
-            _ if parameters.scheme == Scheme::Random => (1.0, SubsetFamily::Random),
+            _ if parameters.has_radio() && parameters.scheme == Scheme::Random => (1.0, SubsetFamily::Random),
             _ if fraction >= 1.0 => (1.0, balanced),
             Some(family) if copy_count >= MIN_CODED_COPY_FACTOR * count_spread_copies(parameters) => {
                 (CODE_EXPANSION, family)
@@ -101,6 +101,7 @@ pub(crate) fn count_millipieces(source_piece_count: u32, fraction: f64) -> u32 {
 /// catalog's size.
 pub(crate) fn select_coded_family(parameters: &VenueParameters, mean_fraction: f64) -> Option<SubsetFamily> {
     match parameters.scheme {
+        _ if !parameters.has_radio() => None,
         Scheme::Origin | Scheme::Unicast | Scheme::Multicast => None,
         Scheme::Grouped => Some(SubsetFamily::Grouped { group_size: get_group_size(parameters, mean_fraction) }),
         Scheme::Random => Some(SubsetFamily::Random),

@@ -13,6 +13,7 @@ fn build_clip(content: u32, rank: u32) -> ClipForecast {
         content: ContentId(content),
         encoding_hash: [content as u8; 32],
         rendition: Rendition::Original,
+        low_content: None,
         source_piece_count: 2000 + content * 37 % 480,
         forecast_weight: f64::from(rank).powf(-0.8),
     }
@@ -447,4 +448,37 @@ fn frozen_layouts_without_redundancy_do_not_displace_the_popular_clips() {
     let [expected, actual] = [&optimum, &allocation]
         .map(|allocation| (1..=13).map(|content| find_clip(allocation, content).get_mean_piece_count()).sum::<f64>());
     assert!(actual >= 0.85 * expected, "the popular clips have {actual} of {expected} pieces");
+}
+
+/// Returns how many originals and how many low renditions a phone with `percent` of the typical quota stores whole.
+fn count_whole_renditions(parameters: &VenueParameters, percent: u64) -> [usize; 2] {
+    let build_renditions = |rank| {
+        let low = ClipForecast { rendition: Rendition::Low, source_piece_count: 280, ..build_clip(1000 + rank, rank) };
+        [ClipForecast { low_content: Some(low.content), ..build_clip(rank, rank) }, low]
+    };
+    let allocation = allocate_storage(parameters, &Vec::from_iter((1..=600).flat_map(build_renditions)), &[]);
+    let entries = allocation.build_assignment(Role(0), parameters.typical_quota_bytes * percent / 100);
+    let whole = entries.iter().filter(|entry| entry.piece_count == entry.layout.source_piece_count);
+    let (originals, lows): (Vec<u32>, Vec<u32>) = whole.map(|entry| entry.layout.content.0).partition(|&id| id < 1000);
+    assert!(percent < 100 || originals.iter().all(|id| !lows.contains(&(id + 1000))), "{originals:?} {lows:?}");
+    [originals.len(), lows.len()]
+}
+
+#[test]
+fn low_renditions_get_the_storage_that_the_origin_and_the_channels_make_necessary() {
+    let build_parameters = |origin_mbit_s: f64, channel_mbit_s: f64| VenueParameters {
+        bus_mbit_s: 0.0,
+        origin_mbit_s: origin_mbit_s / 50.0,
+        channel_mbit_s: channel_mbit_s / 50.0,
+        ..VenueParameters::reference(50)
+    };
+    let count_renditions = |origin, channel| count_whole_renditions(&build_parameters(origin, channel), 100);
+    assert!(matches!(count_renditions(10_000.0, 0.0), [0, 75..=80]));
+    assert!(matches!(count_renditions(100_000.0, 0.0), [9..=10, ..=3]));
+    // The 200 channels carry 10 Gbit/s.
+    assert!(matches!(count_renditions(100_000.0, 50.0), [0, 75..=80]));
+    let counts = count_renditions(14_000.0, 0.0);
+    assert!(matches!(counts, [1..9, 10..75]), "{counts:?}");
+    let small_counts = count_whole_renditions(&build_parameters(14_000.0, 0.0), 25);
+    assert!(matches!(small_counts, [..=1, 8..=20]), "{small_counts:?}");
 }

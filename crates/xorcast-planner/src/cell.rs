@@ -7,7 +7,7 @@ use slab::Slab;
 use xorcast_admission::time_budget::get_delivery_deadline;
 use xorcast_admission::{ArrivalForecast, Envelope};
 use xorcast_proto::timing::{MAX_PROGRESS_INTERVAL, estimate_decode_time};
-use xorcast_proto::{RequestId, SEGMENT_END_TIMES, Scheme, Timestamp, VenueParameters};
+use xorcast_proto::{CellId, RequestId, SEGMENT_END_TIMES, Scheme, Timestamp, VenueParameters};
 
 use crate::clip::{Clip, ClipSlot};
 use crate::pairing::find_paired_shares;
@@ -52,15 +52,15 @@ pub struct Cell {
 }
 
 impl Cell {
-    pub fn new(parameters: &VenueParameters, tuning: Tuning) -> Self {
-        let has_bus = parameters.scheme != Scheme::Origin && parameters.bus_mbit_s > 0.0;
+    pub fn new(parameters: &VenueParameters, id: CellId, tuning: Tuning) -> Self {
+        let has_bus = parameters.has_radio_in(id);
         Self {
             parameters: parameters.clone(),
             tuning,
             search_effort: 1.0,
             refused_share: 0.0,
             reserve_short_until: Timestamp::default(),
-            envelope: Envelope::new(parameters, has_bus),
+            envelope: Envelope::new(parameters, parameters.has_radio()),
             phones: PhoneTable::default(),
             plays: PlayMeter::default(),
             clips: Slab::new(),
@@ -76,7 +76,7 @@ impl Cell {
     }
 
     pub fn set_parameters(&mut self, parameters: &VenueParameters) {
-        (self.parameters, self.envelope) = (parameters.clone(), Envelope::new(parameters, self.has_bus));
+        (self.parameters, self.envelope) = (parameters.clone(), Envelope::new(parameters, parameters.has_radio()));
     }
 
     /// The envelope stays, because earlier requests need its reserves. Those without airtime add nothing to them.

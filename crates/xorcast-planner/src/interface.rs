@@ -34,6 +34,11 @@ pub trait PlacementView {
         xorcast_admission::ChannelLedger::default().fits_booking(request, booking, |_| None)
     }
 
+    /// Returns the share of the origin or the channels that a burst would need if it took only low renditions.
+    fn get_low_rendition_load(&self) -> f64 {
+        0.0
+    }
+
     /// Returns whether a running origin holds `content` intact.
     fn has_origin(&self, _content: ContentId) -> bool {
         true

@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use xorcast_admission::{
-    ArrivalCounts, ArrivalForecast, ArrivalHistory, ArrivalReport, Capacity, DueWork, PRICE_MEMORY_S, PlaybackLoad,
-    RateMeter, compute_playback_price, compute_price, get_second,
+    ArrivalCounts, ArrivalForecast, ArrivalHistory, ArrivalReport, Capacity, DueWork, PRICE_MEMORY_S, PeakClaim,
+    PlaybackLoad, RateMeter, compute_playback_price, compute_price, get_second,
 };
 use xorcast_proto::{CellId, Timestamp};
 
@@ -70,6 +70,7 @@ pub struct Pricing {
     totals: Option<ArrivalCounts>,
     /// The second of the first request that has not been reported.
     unreported_second: Option<u64>,
+    unreported_claim: Option<PeakClaim>,
     /// The time of the last request, and the backlog in transmissions with the work that was accepted since.
     last_backlog: Option<(Timestamp, f64)>,
     /// The seconds of airtime by which the backlog has fallen, and the seconds that this took.
@@ -90,6 +91,7 @@ impl Pricing {
             refused_count: meter,
             totals: None,
             unreported_second: None,
+            unreported_claim: None,
             last_backlog: None,
             drained_time: meter,
             busy_time: meter,
@@ -144,6 +146,10 @@ impl Pricing {
         self.totals.as_ref().is_some_and(ArrivalCounts::has_low_renditions)
     }
 
+    pub fn record_peak_claim(&mut self, claim: Option<PeakClaim>) {
+        self.unreported_claim = self.unreported_claim.max(claim);
+    }
+
     pub fn record_acceptance(&mut self, estimate: Estimate) {
         self.last_backlog.iter_mut().for_each(|(_, backlog)| *backlog += estimate.work);
     }
@@ -151,7 +157,12 @@ impl Pricing {
     /// Returns a report once a second with requests has ended.
     pub fn take_report(&mut self, now: Timestamp) -> Option<ArrivalReport> {
         let second = self.unreported_second.take_if(|second| *second != get_second(now))?;
-        Some(ArrivalReport { cell: self.cell, second, totals: self.totals.clone()? })
+        Some(ArrivalReport {
+            cell: self.cell,
+            second,
+            totals: self.totals.clone()?,
+            peak_claim: self.unreported_claim.take(),
+        })
     }
 
     /// Returns how fast the backlog has recently fallen, apart from the accepted work. That covers the origin's help,

@@ -1,9 +1,12 @@
 //! The venue's parameters, which every node shares.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
+
+use crate::CellId;
 
 const MAX_CELLS: u32 = 4096;
 /// The largest symbol: a multiple of 64 that fits a frame with the longest header.
@@ -119,6 +122,9 @@ pub struct VenueParameters {
     pub typical_quota_bytes: u64,
     /// Rate of each cell's bus, frame headers included; 0 in a venue without a broadcast radio.
     pub bus_mbit_s: f64,
+    /// The cells that have only Wi-Fi or a mobile network, in a venue whose other cells have a radio.
+    #[serde(default)]
+    pub cells_without_radio: BTreeSet<CellId>,
     /// Expected mean frame loss. Planners start from it and then measure.
     pub bus_loss: f64,
     /// Airtime lost at each change of sender.
@@ -129,6 +135,9 @@ pub struct VenueParameters {
     /// Origins never exceed it, and measure how much of it other traffic leaves.
     #[serde(default)]
     pub channel_mbit_s: f64,
+    /// Ticketed phones on a typical channel.
+    #[serde(default = "get_default_channel_size")]
+    pub phones_per_channel: u32,
     pub control_rtt_ms: f64,
     /// Expected requests per phone in one burst.
     pub forecast_request_share: f64,
@@ -151,6 +160,10 @@ fn get_default_stall_s() -> f64 {
     1.5
 }
 
+fn get_default_channel_size() -> u32 {
+    200
+}
+
 impl VenueParameters {
     /// Returns the reference venue with sizes and rates divided by `scale`.
     pub fn reference(scale: u64) -> Self {
@@ -161,10 +174,12 @@ impl VenueParameters {
             phones_per_cell: 1000,
             typical_quota_bytes: 1_500_000_000 / scale,
             bus_mbit_s: 1600.0 / scale as f64,
+            cells_without_radio: BTreeSet::new(),
             bus_loss: 0.05,
             bus_turnaround_us: 0.0,
             origin_mbit_s: 10_000.0 / scale as f64,
             channel_mbit_s: 0.0,
+            phones_per_channel: get_default_channel_size(),
             control_rtt_ms: 40.0,
             forecast_request_share: 0.375,
             forecast_burst_s: 90.0,
@@ -183,6 +198,13 @@ impl VenueParameters {
             ("deadline_s", self.deadline_s, 1.0, 3600.0),
             ("cell_count", self.cell_count.into(), 1.0, MAX_CELLS.into()),
             ("phones_per_cell", self.phones_per_cell.into(), 1.0, 100_000.0),
+            ("phones_per_channel", self.phones_per_channel.into(), 1.0, 1e6),
+            (
+                "cells_without_radio",
+                self.cells_without_radio.last().map_or(0, |cell| cell.0).into(),
+                0.0,
+                self.cell_count.saturating_sub(1).into(),
+            ),
             ("typical_quota_bytes", self.typical_quota_bytes as f64, 0.0, 1e13),
             ("bus_loss", self.bus_loss, 0.0, 1.0),
             ("bus_turnaround_us", self.bus_turnaround_us, 0.0, 1e6),
@@ -197,6 +219,22 @@ impl VenueParameters {
             ("geometry.symbol_bytes", self.geometry.symbol_bytes.into(), 64.0, MAX_SYMBOL_BYTES.into()),
             ("geometry.stripe_count", self.geometry.stripe_count.into(), 1.0, 1024.0),
         ]
+    }
+
+    /// Returns whether phones of at least one cell send to each other.
+    pub fn has_radio(&self) -> bool {
+        self.scheme != Scheme::Origin
+            && self.bus_mbit_s > 0.0
+            && self.cells_without_radio.len() < self.cell_count as usize
+    }
+
+    pub fn has_radio_in(&self, cell: CellId) -> bool {
+        self.has_radio() && !self.cells_without_radio.contains(&cell)
+    }
+
+    /// Returns whether some cells have a radio, and others have none.
+    pub fn has_partial_radio(&self) -> bool {
+        self.has_radio() && !self.cells_without_radio.is_empty()
     }
 
     pub fn get_deadline(&self) -> Duration {

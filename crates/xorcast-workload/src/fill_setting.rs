@@ -14,8 +14,11 @@ impl Workload {
     /// Only a sharing phone stores pieces from the bus, and an unfinished fill continues only during the warm-up.
     pub fn get_fill_setting(&self, phone_index: usize, scheme: Scheme, is_sharing: bool, time_s: f64) -> FillSetting {
         let is_warm_up = (-self.scenario.warm_up_s..0.0).contains(&time_s);
+        let lacks_radio = scheme == Scheme::Origin
+            || self.scenario.bus_mbit_s == 0.0
+            || self.scenario.cells_without_radio.contains(&self.phones[phone_index].ticket_cell);
         FillSetting {
-            is_allowed: is_sharing || scheme == Scheme::Origin,
+            is_allowed: is_sharing || lacks_radio,
             fill_fraction: if is_warm_up { 1.0 } else { self.phones[phone_index].fill_fraction },
         }
     }

@@ -1,10 +1,11 @@
 //! scenario.toml.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use toml::Table;
-use xorcast_proto::{VenueParameters, to_bytes_per_second};
+use xorcast_proto::{CellId, VenueParameters, to_bytes_per_second};
 
 use crate::error::{WorkloadError, check_range};
 
@@ -33,6 +34,8 @@ macro_rules! define_scenario {
             /// Goodput of each Wi-Fi channel; 0 for no limit.
             #[serde(default, skip_serializing_if = "is_zero")]
             pub channel_mbit_s: f64,
+            #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+            pub cells_without_radio: BTreeSet<CellId>,
             /// Defaults to `cell_count / 20`.
             pub tolerated_cell_outages: Option<u32>,
             pub coordinator_count: u8,
@@ -63,6 +66,7 @@ macro_rules! define_scenario {
                 VenueParameters {
                     $($key: self.$key,)*
                     channel_mbit_s: self.channel_mbit_s,
+                    cells_without_radio: self.cells_without_radio.clone(),
                     tolerated_cell_outages: self.count_tolerated_outages(),
                     ..VenueParameters::reference(1)
                 }

@@ -112,12 +112,20 @@ impl Workload {
         let mut ticket_counts = vec![0; scenario.cell_count as usize];
         self.phones.iter().for_each(|phone| ticket_counts[phone.ticket_cell.0 as usize] += 1);
         let cell_sizes = self.phones.iter().map(|phone| ticket_counts[phone.ticket_cell.0 as usize]);
+        let mut channel_sizes = FxHashMap::default();
+        let channels = self.phones.iter().filter_map(|phone| phone.channel).filter(|_| self.has_channels());
+        channels.clone().for_each(|channel| *channel_sizes.entry(channel).or_insert(0) += 1);
+        let parameters = scenario.build_parameters();
         VenueParameters {
             scheme,
+            phones_per_channel: match channel_sizes.is_empty() {
+                true => parameters.phones_per_channel,
+                false => compute_median(channels.map(|channel| channel_sizes[&channel])) as u32,
+            },
             phones_per_cell: compute_median(cell_sizes) as u32,
             typical_quota_bytes: compute_median(self.phones.iter().map(|phone| phone.storage_bytes)),
             geometry: self.choose_geometry(),
-            ..scenario.build_parameters()
+            ..parameters
         }
     }
 

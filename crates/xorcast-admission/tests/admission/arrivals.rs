@@ -5,7 +5,7 @@ use xorcast_proto::{CellId, Timestamp};
 use crate::fixtures::build_counts;
 
 fn build_report(cell: u32, second: u64, costs: &[f64]) -> ArrivalReport {
-    ArrivalReport { cell: CellId(cell), second, totals: build_counts(costs) }
+    ArrivalReport { cell: CellId(cell), second, totals: build_counts(costs), peak_claim: None }
 }
 
 #[test]

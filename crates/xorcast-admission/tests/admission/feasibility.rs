@@ -11,7 +11,8 @@ use xorcast_proto::{CellId, Timestamp, VenueParameters};
 use crate::fixtures::*;
 
 /// Admission may book 800 pieces per second.
-const LIMITS: Limits = Limits { total_share: 0.8, prior_share: 1.0, prior_origin_share: 1.0, has_origin: true };
+const LIMITS: Limits =
+    Limits { total_share: 0.8, prior_share: 1.0, prior_origin_share: 1.0, claimed_share: 0.0, has_origin: true };
 
 struct Venue {
     envelope: Envelope,
@@ -300,4 +301,42 @@ proptest! {
             prop_assert!(piece_count <= count_pieces(801.0), "{piece_count} pieces if cells {failed_cells:?} fail");
         }
     }
+}
+
+#[test]
+fn only_origin_work_leaves_the_claimed_outage_reserve() {
+    let mut venue = Venue::new(VenueParameters { tolerated_cell_outages: 2, ..build_parameters() });
+    let limits = Limits { claimed_share: 0.6, ..LIMITS };
+    for (booked_rate, expected) in [(98.0, [true, true]), (102.0, [false, true])] {
+        venue.report_demands(1, &[build_origin_demand(0, booked_rate)]);
+        let demands = [build_origin_demand(0, 100.0), build_outage_demand(0, 290.0)];
+        assert_eq!(demands.map(|demand| venue.check_last_demand(0, &[demand], limits).is_some()), expected);
+    }
+}
+
+#[test]
+fn reserve_is_claimed_by_as_many_recent_requests_as_cells_may_fail() {
+    let venue = Venue::new(VenueParameters { cell_count: 20, tolerated_cell_outages: 2, ..build_parameters() });
+    let mut history = ArrivalHistory::default();
+    for (cell, rate, expected_share) in
+        [(0, 255.9, 0.0), (0, 255.9, 0.0), (1, 127.9, 0.256), (2, 900.0, 0.512), (3, 900.0, 0.6)]
+    {
+        let peak_claim =
+            venue.envelope.compute_peak_claim(&venue.assess_demands(cell, &[build_outage_demand(0, rate)]).load);
+        history.record_report(&ArrivalReport {
+            cell: CellId(cell),
+            second: 0,
+            totals: build_counts(&[100.0]),
+            peak_claim,
+        });
+        assert_within(venue.envelope.compute_claimed_share(&history, venue.state.now), expected_share, 1e-6);
+    }
+    assert_eq!(venue.envelope.compute_claimed_share(&history, venue.state.now + Duration::from_secs(16)), 0.0);
+}
+
+#[test]
+fn moving_reserve_covers_all_movers_if_a_cell_has_no_radio() {
+    let cells_without_radio = [CellId(3)].into();
+    let venue = Venue::new(VenueParameters { tolerated_moving_share: 0.1, cells_without_radio, ..build_parameters() });
+    venue.assert_max_rate(800.0, |rate| vec![build_demand(0, 0, count_pieces(rate))]);
 }

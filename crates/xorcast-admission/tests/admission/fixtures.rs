@@ -81,7 +81,7 @@ pub fn build_history(request_counts: &[usize]) -> (ArrivalHistory, Timestamp) {
     let (mut history, mut totals) = (ArrivalHistory::default(), ArrivalCounts::default());
     for (second, &request_count) in (FIRST_SECOND..).zip(request_counts) {
         (0..request_count).for_each(|_| totals.add_request(100.0, 100.0, 0.0));
-        history.record_report(&ArrivalReport { cell: CellId(0), second, totals: totals.clone() });
+        history.record_report(&ArrivalReport { cell: CellId(0), second, totals: totals.clone(), peak_claim: None });
     }
     (history, Timestamp((FIRST_SECOND + request_counts.len() as u64) * 1_000_000 + 500_000))
 }

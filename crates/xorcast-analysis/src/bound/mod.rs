@@ -54,6 +54,7 @@ pub fn list_forecasts(workload: &Workload, parameters: &VenueParameters) -> Vec<
                 content: ContentId(index),
                 encoding_hash: [0; 32],
                 rendition: xorcast_proto::Rendition::Original,
+                low_content: None,
                 source_piece_count: parameters.geometry.count_source_pieces(clip.size_bytes)?,
                 forecast_weight: clip.forecast_weight,
             })

@@ -105,19 +105,26 @@ impl TableCopy {
 
 #[cfg(test)]
 mod tests {
-    use xorcast_proto::{Epoch, MAX_CELLS};
+    use xorcast_proto::Epoch;
 
     use super::*;
 
     fn build_summary(phone_count: u32) -> PlannerSummary {
         let epoch = Epoch::default();
-        PlannerSummary { epoch, phone_count, has_open_requests: false, is_answered: false, is_leaving: false }
+        PlannerSummary {
+            epoch,
+            phone_count,
+            sharer_count: 0,
+            has_open_requests: false,
+            is_answered: false,
+            is_leaving: false,
+        }
     }
 
     #[test]
     fn acknowledged_summaries_are_not_repeated() {
         let (mut table, mut copy) = (PlannerTable::new(Timestamp(1)), TableCopy::default());
-        (0..MAX_CELLS).for_each(|cell| _ = table.set_summary(CellId(cell), Some(build_summary(40))));
+        (0..4096).for_each(|cell| _ = table.set_summary(CellId(cell), Some(build_summary(40))));
         assert!(copy.try_apply_changes(&table.list_changes(copy.revision)));
         (0..3).for_each(|phone_count| _ = table.set_summary(CellId(7), Some(build_summary(phone_count))));
         assert_eq!(table.list_changes(copy.revision).summaries, [(CellId(7), Some(build_summary(2)))]);

@@ -148,13 +148,14 @@ impl VenueState {
             content,
             encoding_hash: xorcast_coding::hash_encoding(&entry.version.manifest.payload),
             rendition: entry.version.rendition,
+            low_content: self.get_low_rendition(content).map(|low| low.content),
             source_piece_count: entry.version.manifest.payload.source_piece_count,
             forecast_weight: entry.forecast_weight,
         };
         let mut clips: Vec<_> =
             self.catalog.versions.iter().filter(|(_, entry)| !entry.is_retired).map(build_forecast).collect();
         clips.sort_unstable_by_key(|clip| clip.content);
-        let mut cells = self.create_cell_job(parameters.cell_count, &clips);
+        let mut cells = self.create_cell_job(parameters, &clips);
         cells.average_forecasts(&mut clips);
         let is_top_up = self.phase == Phase::Live && self.allocation.revision > 0;
         let prematch_clips =

@@ -1,7 +1,8 @@
-//! The allocations of a venue in which cells have forecasts of their own (journal/cell-allocations.md).
+//! The allocations of a venue in which cells have forecasts of their own, or only some have a radio
+//! (journal/cell-allocations.md).
 //!
 //! The venue's allocation then has the mean forecast of the cells, and supplies only the layouts. Each section has its
-//! own piece counts, and so have the cells without a section.
+//! own piece counts with and without a radio, and so have the cells without a section.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -12,7 +13,7 @@ use xorcast_proto::{CellId, ContentId, VenueParameters};
 
 use super::VenueState;
 
-/// Empty if no cell has a forecast of its own.
+/// Empty if all cells have the same forecast and the same network.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct CellAllocations {
     /// For each cell, an index into `allocations`.
@@ -27,6 +28,8 @@ pub(super) struct CellJob {
     indexes: Vec<usize>,
     /// Each has the clips' shares of the requests.
     forecasts: Vec<Vec<ClipForecast>>,
+    /// For each of `forecasts`, whether its cells have a radio.
+    has_radio: Vec<bool>,
 }
 
 impl CellJob {
@@ -52,8 +55,10 @@ impl CellJob {
         venue: &Allocation,
         first_live_content: Option<ContentId>,
     ) -> CellAllocations {
-        let allocations =
-            self.forecasts.iter().map(|clips| venue.allocate_for_cells(parameters, clips, first_live_content));
+        let without_radio = VenueParameters { bus_mbit_s: 0.0, ..parameters.clone() };
+        let allocations = self.forecasts.iter().zip(self.has_radio).map(|(clips, has_radio)| {
+            venue.allocate_for_cells(if has_radio { parameters } else { &without_radio }, clips, first_live_content)
+        });
         CellAllocations { allocations: allocations.collect(), indexes: self.indexes }
     }
 }
@@ -72,17 +77,19 @@ impl VenueState {
         }
     }
 
-    pub(super) fn create_cell_job(&self, cell_count: u32, clips: &[ClipForecast]) -> CellJob {
+    pub(super) fn create_cell_job(&self, parameters: &VenueParameters, clips: &[ClipForecast]) -> CellJob {
         let (mut job, mut forecast_indexes) = (CellJob::default(), BTreeMap::new());
-        for cell in (0..cell_count).map(CellId).filter(|_| !self.catalog.sections.is_empty()) {
-            let section_index = self.catalog.find_section_index(cell);
-            job.indexes.push(*forecast_indexes.entry(section_index).or_insert_with(|| {
+        let is_uniform = self.catalog.sections.is_empty() && !parameters.has_partial_radio();
+        for cell in (0..parameters.cell_count).map(CellId).filter(|_| !is_uniform) {
+            let (section_index, has_radio) = (self.catalog.find_section_index(cell), parameters.has_radio_in(cell));
+            job.indexes.push(*forecast_indexes.entry((section_index, has_radio)).or_insert_with(|| {
                 let get_share = self.catalog.create_share_function(section_index);
                 let build_clip = |&clip: &ClipForecast| ClipForecast {
                     forecast_weight: get_share(&self.catalog.versions[&clip.content]),
                     ..clip
                 };
                 job.forecasts.push(clips.iter().map(build_clip).collect());
+                job.has_radio.push(has_radio);
                 job.forecasts.len() - 1
             }));
         }

@@ -417,6 +417,10 @@ impl PlacementView for VenueState {
         self.channel_ledger.fits_booking(request, booking, |channel| self.get_measured_rate(channel))
     }
 
+    fn get_low_rendition_load(&self) -> f64 {
+        f64::from(self.get_allocation().low_load_percent) / 100.0
+    }
+
     fn get_arrival_history(&self) -> &ArrivalHistory {
         &self.arrivals
     }

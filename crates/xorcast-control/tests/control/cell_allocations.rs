@@ -127,3 +127,14 @@ fn learned_allocation_makes_phones_complete_a_clip_that_the_forecast_has_missed(
     }
     assert_eq!(state.list_demand(Default::default()).unwrap()[0].cell_counts, [(CellId(1), 1000)]);
 }
+
+#[test]
+fn cell_without_a_radio_stores_whole_clips_beside_cells_that_store_pieces() {
+    let parameters = VenueParameters { cells_without_radio: [CellId(2)].into(), ..create_parameters(250) };
+    let state = create_filled_state(&parameters, CLIP_COUNT);
+    let [with_radio, without_radio] = [0, 500].map(|phone| state.get_assignment(PhoneId(phone)).unwrap().entries);
+    let uniform_state = create_filled_state(&create_parameters(250), CLIP_COUNT);
+    assert_eq!(with_radio.len(), uniform_state.get_assignment(PhoneId(0)).unwrap().entries.len());
+    assert!(with_radio.len() > 50 && without_radio.len() == 2, "{with_radio:?}\n{without_radio:?}");
+    assert_eq!(without_radio[0].piece_count, without_radio[0].layout.source_piece_count);
+}

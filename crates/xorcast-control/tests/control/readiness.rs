@@ -24,7 +24,7 @@ fn clip_is_rebuildable_only_if_its_supply_covers_the_bus_loss() {
             forecast_refusal_share: 1.0 - shared_copy_count / copy_count,
             bus_loss,
             geometry: Geometry { stripe_count, ..parameters.geometry },
-            ..parameters
+            ..parameters.clone()
         });
         assert_eq!(readiness.cells[0].at_forecast_refusals.rebuildable_clip_count, expected_count, "{case:?}");
     }

@@ -91,7 +91,7 @@ impl Planner {
         Self {
             cell_id: cell,
             epoch,
-            cell: Cell::new(parameters, tuning),
+            cell: Cell::new(parameters, cell, tuning),
             clock: BusClock::new(parameters, now),
             pool: GroupPool::default(),
             matcher: Matcher::new(random.u64(..)),

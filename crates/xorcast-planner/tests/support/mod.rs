@@ -181,6 +181,7 @@ impl MockCell {
             content: ContentId(index),
             encoding_hash: [0; 32],
             rendition: xorcast_proto::Rendition::Original,
+            low_content: None,
             source_piece_count,
             forecast_weight,
         };

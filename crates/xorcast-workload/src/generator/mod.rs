@@ -138,6 +138,9 @@ fn build_scenario(options: &GeneratorOptions) -> Scenario {
         coordinator_count: options.coordinator_count,
         origin_count: options.origin_count.unwrap_or(if has_origin_crash { 2 } else { 1 }),
         bus_mbit_s: options.bus_mbit_s,
+        cells_without_radio: (options.cell_count.saturating_sub(options.wifi_cell_count)..options.cell_count)
+            .map(CellId)
+            .collect(),
         bus_loss: options.bus_loss,
         bus_loss_burst_frames: options.bus_loss_burst_frames,
         origin_mbit_s: options.origin_mbit_s.unwrap_or(origin_mbit_s),

@@ -37,6 +37,9 @@ pub struct GeneratorOptions {
     /// Rate of each cell's bus
     #[arg(long, help_heading = "Venue")]
     pub bus_mbit_s: f64,
+    /// Number of cells, the last ones, that have no radio
+    #[arg(long = "cells-without-radio", help_heading = "Venue")]
+    pub wifi_cell_count: u32,
     /// Mean frame loss of each receiver
     #[arg(long, help_heading = "Venue")]
     pub bus_loss: f64,

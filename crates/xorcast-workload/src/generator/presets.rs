@@ -120,6 +120,7 @@ impl GeneratorOptions {
         slow_link_share: 0.0,
         slow_link_mbit_s: 0.5,
         slow_link_rtt_ms: 1000.0,
+        wifi_cell_count: 0,
         channel_size: 0,
         channel_mbit_s: 100.0,
         cellular_share: 0.0,

@@ -14,8 +14,8 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use xorcast_planner::{PlacementView, Planner};
 use xorcast_proto::{
-    ContentId, CoordinatorMessage, Epoch, FillCommand, FillReport, Order, PhoneId, PhoneMessage, Scheme, Term,
-    Timestamp, Transmission, VenueParameters,
+    ContentId, CoordinatorMessage, Epoch, FillCommand, FillReport, Order, PhoneId, PhoneMessage, Term, Timestamp,
+    Transmission, VenueParameters,
 };
 
 use self::broadcast::{Broadcast, Outcome};
@@ -132,7 +132,7 @@ impl FillScheduler {
         let sharers = Sharers { now, planner, leases };
         let is_radio_usable = state.get_phase() == Phase::Live
             && state.is_peering_enabled()
-            && context.shared.config.parameters.scheme != Scheme::Origin
+            && context.shared.config.parameters.has_radio_in(context.shared.cell)
             && sharers.iter().next().is_some();
         if !is_radio_usable {
             self.broadcasts.clear();
