@@ -5,11 +5,11 @@
 
 use rayon::prelude::*;
 use serde::Serialize;
-use xorcast_proto::{Scheme, VenueParameters};
+use xorcast_proto::Scheme;
 use xorcast_sim::{SimulationError, SimulationOptions, simulate_without_files};
-use xorcast_workload::{
-    Clip, EventKind, GeneratorOptions, Preset, Scenario, Workload, WorkloadError, generate_workload,
-};
+use xorcast_workload::{GeneratorOptions, Workload, WorkloadError};
+
+use crate::sample::{build_sample_options, generate_sample};
 
 /// The served share for which a plan finds the bus rate.
 pub const TARGET_SERVED_SHARE: f64 = 0.99;
@@ -164,56 +164,18 @@ impl CapacityPlanner<'_> {
 
     fn generate_cell(&self, settings: Settings, seed: u64) -> Result<Workload, WorkloadError> {
         let [bus_mbit_s, phone_count, storage_mb, refusal_percent] = settings;
-        let scenario = &self.venue.scenario;
-        let mut workload = generate_workload(&GeneratorOptions {
-            seed,
-            cell_count: 1,
-            cell_size: phone_count as u32,
-            demand: scenario.forecast_request_share.max(1.0 / phone_count)
-                / VenueParameters::reference(1).forecast_request_share,
-            burst_s: scenario.forecast_burst_s,
+        let options = GeneratorOptions {
+            bus_mbit_s,
             storage_mb,
             refusal_share: refusal_percent / 100.0,
             partial_fill_share: self.partial_fill_share,
-            ..GeneratorOptions::from_preset(Preset::Reference)
-        })?;
-        workload.scenario = Scenario {
-            seed,
-            cell_count: 1,
-            bus_mbit_s,
-            origin_mbit_s: scenario.origin_mbit_s * (phone_count / self.venue.phones.len() as f64).min(1.0),
-            tolerated_cell_outages: Some(0),
-            warm_up_s: if self.partial_fill_share > 0.0 { scenario.warm_up_s } else { 0.0 },
-            ..scenario.clone()
+            ..build_sample_options(self.venue, seed, 1, phone_count as u32)
         };
-        workload.clips = self.venue.clips.iter().map(|clip| Clip { published_at_s: None, ..clip.clone() }).collect();
-        draw_requested_clips(&mut workload);
-        workload.apply_scale(self.scale)
+        generate_sample(self.venue, &options)?.apply_scale(self.scale)
     }
 }
 
 fn replace_setting(mut settings: Settings, parameter: Parameter, value: f64) -> Settings {
     settings[parameter as usize] = value;
     settings
-}
-
-/// Redraws each request's clip from the forecast. Stratified sampling lowers the variance between bursts.
-pub fn draw_requested_clips(workload: &mut Workload) {
-    workload.clips.sort_by(|left, right| right.forecast_weight.total_cmp(&left.forecast_weight));
-    let mut total_weight = 0.0;
-    let accumulate_weight = |clip: &Clip| {
-        total_weight += clip.forecast_weight.max(f64::MIN_POSITIVE);
-        total_weight
-    };
-    let cumulative_weights: Vec<_> = workload.clips.iter().map(accumulate_weight).collect();
-    let mut rng = fastrand::Rng::with_seed(!workload.scenario.seed);
-    let mut requested_clips: Vec<_> = (workload.events.iter_mut())
-        .filter_map(|event| if let EventKind::Request { clip, .. } = &mut event.kind { Some(clip) } else { None })
-        .collect();
-    rng.shuffle(&mut requested_clips);
-    let stratum_weight = total_weight / requested_clips.len() as f64;
-    for (stratum, clip) in requested_clips.into_iter().enumerate() {
-        let drawn_weight = (stratum as f64 + rng.f64()) * stratum_weight;
-        *clip = cumulative_weights.partition_point(|&weight| weight <= drawn_weight).min(cumulative_weights.len() - 1);
-    }
 }

@@ -1,6 +1,8 @@
 //! The capacity plan and the upper bound, on a small venue.
 
-use xorcast_analysis::{BoundError, CapacityPlanner, Parameter, SweepRow, TARGET_SERVED_SHARE, compute_upper_bound};
+use xorcast_analysis::{
+    BoundError, CapacityPlanner, DeploymentComparison, Parameter, SweepRow, TARGET_SERVED_SHARE, compute_upper_bound,
+};
 use xorcast_proto::Scheme;
 use xorcast_sim::{SimulationOptions, simulate_without_files};
 use xorcast_workload::{DEFAULT_SCALE, GeneratorOptions, Preset, generate_workload};
@@ -95,4 +97,36 @@ fn plan_shows_the_gains_of_a_low_rendition_and_of_a_warm_up() {
         warm.0 > cold.0 + 0.02 && cold.1 > cold.0 + 0.1,
         "served and played: {cold:?} without a warm-up, {warm:?} with one"
     );
+}
+
+/// The samples have half of the venue's phones.
+#[test]
+fn comparison_of_deployments_predicts_the_whole_venue() {
+    let options = GeneratorOptions {
+        cell_count: 16,
+        cell_size: 250,
+        channel_size: 50,
+        channel_mbit_s: 10.0,
+        origin_mbit_s: Some(150.0),
+        low_rendition_ratio: 0.125,
+        clip_mbit_s: 1.5,
+        ..build_small_options()
+    };
+    let venue = generate_workload(&options).unwrap();
+    let comparison = DeploymentComparison {
+        venue: &venue,
+        bus_mbit_s: 200.0,
+        scale: DEFAULT_SCALE,
+        burst_count: 1,
+        partial_fill_share: 0.0,
+        report_progress: &|| {},
+    };
+    let results = comparison.compare_deployments().unwrap();
+    assert!(results.is_sorted_by(|left, right| left.served_share + 0.1 < right.served_share), "{results:?}");
+    for result in results {
+        let workload = comparison.equip_venue(result.deployment).apply_scale(DEFAULT_SCALE).unwrap();
+        let figures = simulate_without_files(&workload, &SimulationOptions::default()).unwrap().figures;
+        let errors = [result.served_share - figures.served_share, result.played_share - figures.played_share];
+        assert!(errors.iter().all(|error| error.abs() < 0.05), "{result:?}\n{figures:?}");
+    }
 }

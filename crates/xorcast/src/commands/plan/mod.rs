@@ -1,13 +1,18 @@
 //! `xorcast plan`.
 
+mod deployments;
+
 use std::path::PathBuf;
 
 use anyhow::Context;
-use xorcast_analysis::{CapacityPlan, CapacityPlanner, MAX_BUS_RATE_FACTOR, Parameter, Sweep, TARGET_SERVED_SHARE};
+use xorcast_analysis::{
+    CapacityPlan, CapacityPlanner, DeploymentComparison, MAX_BUS_RATE_FACTOR, Parameter, Sweep, TARGET_SERVED_SHARE,
+};
 use xorcast_dashboard::{LineChart, Series};
 use xorcast_proto::Scheme;
 use xorcast_workload::{DEFAULT_SCALE, GeneratorOptions, Preset, Workload, generate_workload};
 
+use self::deployments::{VenueArguments, format_comparison};
 use crate::api_command::format_table;
 
 #[derive(clap::Args)]
@@ -32,13 +37,17 @@ pub struct Arguments {
     /// Divide clip sizes, quotas and rates by this number in the simulations.
     #[arg(long, value_name = "N", default_value_t = DEFAULT_SCALE)]
     scale: u64,
+    #[command(flatten)]
+    venue: VenueArguments,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { workload, output, schemes, overrides, burst_count, partial_fill_share, scale } = arguments;
-    let venue = match workload {
-        Some(directory) => Workload::load(&directory, &overrides, 1)?,
-        None => generate_workload(&GeneratorOptions::from_preset(Preset::Reference))?,
+    let Arguments { workload, output, schemes, overrides, burst_count, partial_fill_share, scale, venue } = arguments;
+    let bus_mbit_s = venue.bus_mbit_s;
+    let venue = match (venue.generate_venue()?, workload) {
+        (Some(venue), _) => venue,
+        (None, Some(directory)) => Workload::load(&directory, &overrides, 1)?,
+        (None, None) => generate_workload(&GeneratorOptions::from_preset(Preset::Reference))?,
     };
     anyhow::ensure!(
         (0.0..=1.0).contains(&partial_fill_share),
@@ -49,15 +58,25 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let style = indicatif::ProgressStyle::with_template("{pos} simulations in {elapsed}")?;
     let progress = indicatif::ProgressBar::no_length().with_style(style);
     let report_progress = &|| progress.inc(1);
+    let write_file = |file_name: &str, text: String| {
+        let path = output.join(file_name);
+        std::fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))
+    };
+    if venue.has_channels() && venue.scenario.bus_mbit_s == 0.0 {
+        let results =
+            DeploymentComparison { venue: &venue, bus_mbit_s, scale, burst_count, partial_fill_share, report_progress }
+                .compare_deployments()?;
+        progress.finish_and_clear();
+        println!("{}", format_comparison(&venue, &results));
+        write_file("plan.json", serde_json::to_string_pretty(&serde_json::json!({ "deployments": results }))?)?;
+        println!("Wrote plan.json to {}", output.display());
+        return Ok(());
+    }
     let plan =
         CapacityPlanner { venue: &venue, schemes: &schemes, scale, burst_count, partial_fill_share, report_progress }
             .compute_plan()?;
     progress.finish_and_clear();
 
-    let write_file = |file_name: &str, text: String| {
-        let path = output.join(file_name);
-        std::fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))
-    };
     let has_low_rendition = venue.scenario.low_rendition_ratio > 0.0;
     let played_note = if has_low_rendition { ", and the played share in parentheses" } else { "" };
     println!("Served share of one cell{played_note}; * marks the venue's value.\n");
