@@ -113,7 +113,7 @@ async fn build_live_view(context: Arc<Context>, query: PageQuery) -> VenueView {
     };
     let channels = context.venue.read_state().list_channels(xorcast_net::get_timestamp(), parameters);
     let observations = monitor.observations.lock();
-    let cells = describe_cells(cell_totals, &status, parameters.bus_mbit_s > 0.0, &observations);
+    let cells = describe_cells(cell_totals, &status, parameters, &observations);
     let intervals = observations.history.list_intervals();
     let mut alerts = list_alerts(&status, &observations, &cells);
     alerts.extend(find_refusal_alert(&cells, &intervals));

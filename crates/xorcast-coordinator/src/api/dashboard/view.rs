@@ -6,6 +6,7 @@ use xorcast_dashboard::{
     CellView, ClipView, Figure, Health, Indicator, ReadinessView, RequestCounts, Row, format_count, format_percentage,
     format_share,
 };
+use xorcast_proto::{CellId, VenueParameters};
 
 use super::cell_faults::{CellFault, find_cell_fault};
 use crate::monitor::{Observations, ReplicaStatistics};
@@ -20,12 +21,12 @@ pub fn is_cell_ready(cell: &CellReadiness) -> bool {
 pub fn describe_cells(
     totals: Vec<RequestCounts>,
     status: &Status,
-    has_radio: bool,
+    parameters: &VenueParameters,
     observations: &Observations,
 ) -> Vec<CellView> {
     let describe_cell = |(cell, counts)| {
         let planner = observations.get_planner(cell);
-        let fault = find_cell_fault(status, has_radio, planner);
+        let fault = find_cell_fault(status, parameters.has_radio_in(CellId(cell as u32)), planner);
         let cause = fault.map(|fault| Row::with_text("Fault", fault.get_cause()));
         let details = planner.map(|planner| {
             vec![
