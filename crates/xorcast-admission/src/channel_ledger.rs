@@ -50,6 +50,13 @@ pub struct ChannelBooking {
     pub reserved_bytes_per_second: u64,
 }
 
+impl ChannelBooking {
+    fn get_usable_rate(&self, measured_rate: Option<u64>) -> u64 {
+        let rate = measured_rate.unwrap_or(u64::MAX).min(self.configured_bytes_per_second);
+        (rate * self.usable_percent / 100).saturating_sub(self.reserved_bytes_per_second)
+    }
+}
+
 /// A planner's changes between its admissions.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChannelReport {
@@ -94,11 +101,22 @@ impl ChannelLedger {
     ) -> bool {
         let Some(ChannelClaim { channel, measured_at: now, steps }) = booking.claims.get(&request) else { return true };
         let Some(&(first_due_at, _)) = steps.first() else { return true };
-        let rate = get_measured_rate(*channel).unwrap_or(u64::MAX).min(booking.configured_bytes_per_second);
-        let usable_rate = (rate * booking.usable_percent / 100).saturating_sub(booking.reserved_bytes_per_second);
-        let others = self.iterate_claims(*channel, *now).filter(|(other, _)| !booking.claims.contains_key(other));
+        let last_due_at = self.find_last_tight_deadline(booking, get_measured_rate(*channel), *now);
+        last_due_at.is_none_or(|due_at| due_at < first_due_at)
+    }
+
+    /// Returns the last deadline that the channel of `booking` would miss if it started to send at `start`.
+    pub fn find_last_tight_deadline(
+        &self,
+        booking: &ChannelBooking,
+        measured_rate: Option<u64>,
+        start: Timestamp,
+    ) -> Option<Timestamp> {
+        let (own, usable_rate) = (booking.claims.values().next()?, booking.get_usable_rate(measured_rate));
+        let others =
+            self.iterate_claims(own.channel, own.measured_at).filter(|(id, _)| !booking.claims.contains_key(id));
         let claims = others.map(|(_, claim)| claim).chain(booking.claims.values());
-        list_needed_rates(claims, *now).all(|(due_at, rate)| due_at < first_due_at || rate <= usable_rate)
+        list_needed_rates(claims, start).filter(|&(_, rate)| rate > usable_rate).last().map(|(due_at, _)| due_at)
     }
 
     /// Replaces the request's claim, unless a later one has been recorded.
@@ -159,6 +177,19 @@ impl ChannelLedger {
             [0, u64::MAX].map(|id| (channel, RequestId { phone: PhoneId(id), serial: RequestSerial(id) }));
         let claims = self.claims.range(first..=last).filter(move |(_, claim)| claim.is_current(now));
         claims.map(|(&(_, request), claim)| (request, claim))
+    }
+}
+
+/// The ledger, with what each live origin has measured.
+pub struct CommittedChannels<'a> {
+    pub ledger: &'a ChannelLedger,
+    pub measured_rates: Vec<&'a BTreeMap<ChannelId, u64>>,
+}
+
+impl CommittedChannels<'_> {
+    /// Returns the bytes per second of a channel that delivers less than its configured rate.
+    pub fn get_measured_rate(&self, channel: ChannelId) -> Option<u64> {
+        self.measured_rates.iter().filter_map(|rates| rates.get(&channel).copied()).min()
     }
 }
 

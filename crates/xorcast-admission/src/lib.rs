@@ -31,7 +31,7 @@ pub mod time_budget;
 mod watch_times;
 
 pub use arrivals::{ArrivalCounts, ArrivalHistory, ArrivalReport, get_second};
-pub use channel_ledger::{ChannelBooking, ChannelClaim, ChannelLedger, ChannelLoad, ChannelReport};
+pub use channel_ledger::{ChannelBooking, ChannelClaim, ChannelLedger, ChannelLoad, ChannelReport, CommittedChannels};
 pub use demand::{Demand, group_by_request};
 pub use envelope::{Envelope, HEADROOM, Scenario};
 pub use feasibility::Limits;

@@ -17,6 +17,7 @@ use crate::limiter::RateLimiter;
 use crate::link::LinkQueue;
 use crate::queue::{Entry, FetchKey, TransferQueue};
 use crate::read_ahead::ReadAhead;
+use crate::sendable::UNKNOWN_CHANNEL;
 use crate::shares::{CapShares, Demand};
 use crate::transfer::{KEEPALIVE_BYTES, MAX_READ_BYTES, Transfer, count_wire_bytes};
 use crate::{ClipPieces, ConnectionId, PieceSource, ShareRequest, ShareVote, VerifiedFill, VerifiedRequest, Voter};
@@ -33,6 +34,12 @@ const MAX_KEEPALIVE_CAP_SHARE: f64 = 0.5;
 const CHANNEL_PACE_SHARE: f64 = 0.985;
 /// A chunk takes at most this much of a channel's airtime, unless one piece is larger.
 const CHANNEL_CHUNK_S: f64 = 0.02;
+/// Limits the pause after one message on a channel whose rate is almost 0.
+const MAX_AIRTIME_S: f64 = 60.0;
+/// While requests use any channel, and for this long afterwards, the fills of all origins to phones on an unknown channel
+/// get this share of one channel's rate. That fits into the reserve for roaming.
+const REQUEST_MEMORY: Duration = Duration::from_secs(5);
+const UNKNOWN_FILL_SHARE: f64 = 0.05;
 const KEEPALIVE_SCAN_INTERVAL: Duration = Duration::from_millis(20);
 const SOURCE_POLL_INTERVAL: Duration = Duration::from_millis(4);
 /// Limit on unsent rejections. Further ones are dropped, and their phones time out.
@@ -111,6 +118,8 @@ pub struct Origin<S: PieceSource> {
     source: S,
     queue: TransferQueue<S::Clip>,
     channel_meter: ChannelMeter,
+    /// When a fetch on a channel last got a chunk.
+    channel_used_at: Option<Timestamp>,
     read_ahead: ReadAhead,
     is_placement: bool,
     /// Empty unless `is_placement`.
@@ -135,6 +144,7 @@ impl<S: PieceSource> Origin<S> {
             source,
             queue: TransferQueue::new(config.connection_window_bytes),
             channel_meter: ChannelMeter::new(config.channel_bytes_per_second.unwrap_or_default()),
+            channel_used_at: None,
             read_ahead: ReadAhead::default(),
             is_placement: false,
             link: LinkQueue::default(),
@@ -501,9 +511,31 @@ impl<S: PieceSource> Origin<S> {
         self.queue.set_channel(connection, channel.filter(|_| self.config.channel_bytes_per_second.is_some()));
     }
 
+    /// Returns the bytes per second that the origin sends on `channel`.
+    fn get_channel_pace(&self, now: Timestamp, channel: ChannelId) -> f64 {
+        let share = match self.channel_used_at {
+            _ if channel != UNKNOWN_CHANNEL => CHANNEL_PACE_SHARE,
+            Some(time) if now - time < REQUEST_MEMORY => UNKNOWN_FILL_SHARE / f64::from(self.config.origin_count),
+            _ => 1.0 / f64::from(self.config.origin_count),
+        };
+        share * self.channel_meter.get_rate(channel)
+    }
+
+    /// Returns the channel of `connection`, if it has one, and the airtime of `byte_count` bytes on it.
+    fn measure_airtime(
+        &self,
+        now: Timestamp,
+        connection: ConnectionId,
+        byte_count: u64,
+    ) -> Option<(ChannelId, Duration)> {
+        let channel = self.queue.sendable.get_channel(connection)?;
+        let airtime_s = byte_count as f64 / self.get_channel_pace(now, channel);
+        Some((channel, Duration::from_secs_f64(airtime_s.min(MAX_AIRTIME_S))))
+    }
+
     fn insert_transfer(&mut self, now: Timestamp, key: FetchKey, mut transfer: Transfer<S::Clip>) {
         if let Some(channel) = self.queue.sendable.get_channel(key.0) {
-            transfer.max_chunk_bytes = (self.channel_meter.get_rate(channel) * CHANNEL_CHUNK_S) as u64;
+            transfer.max_chunk_bytes = (self.get_channel_pace(now, channel) * CHANNEL_CHUNK_S) as u64;
         }
         self.queue.insert(now, key, Entry::Ready(transfer));
     }
@@ -569,10 +601,10 @@ impl<S: PieceSource> Origin<S> {
             };
             self.uncharged_handshake_bytes -= handshake_bytes;
             outputs.push(chunk);
-            let is_finished = transfer.is_finished();
-            if let Some(channel) = self.queue.sendable.get_channel(key.0) {
-                let airtime_s = chunk_bytes as f64 / (CHANNEL_PACE_SHARE * self.channel_meter.get_rate(channel));
-                self.queue.sendable.charge_airtime(now, channel, Duration::from_secs_f64(airtime_s.min(60.0)));
+            let (is_finished, is_fill) = (transfer.is_finished(), transfer.is_fill());
+            if let Some((channel, airtime)) = self.measure_airtime(now, key.0, chunk_bytes) {
+                self.queue.sendable.charge_airtime(now, channel, airtime);
+                self.channel_used_at = self.channel_used_at.max((!is_fill).then_some(now));
             }
             self.queue.record_sent(now, key.0, charged_bytes);
             self.is_rejection_next = true;
@@ -592,6 +624,9 @@ impl<S: PieceSource> Origin<S> {
     ) -> Result<(), Timestamp> {
         if let Err(base_time) = self.base_limiter.try_charge(charged_bytes) {
             self.share_limiter.try_charge(charged_bytes).map_err(|share_time| share_time.min(base_time))?;
+        }
+        if let Some((channel, airtime)) = self.measure_airtime(now, connection, charged_bytes) {
+            self.queue.sendable.add_airtime(channel, airtime);
         }
         self.queue.record_sent(now, connection, charged_bytes);
         outputs.push(OriginOutput::Send { connection, response, charged_bytes });

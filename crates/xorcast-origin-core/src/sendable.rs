@@ -15,6 +15,8 @@ use crate::queue::{FetchKey, Rank};
 
 /// A driver or a disk can be this late without losing a channel's airtime.
 const MAX_CREDIT: Duration = Duration::from_millis(30);
+/// Stands for the channels of all phones that fill without stating one. They could all be on the same.
+pub(crate) const UNKNOWN_CHANNEL: ChannelId = ChannelId(u64::MAX);
 
 #[derive(Default)]
 struct ChannelQueue {
@@ -22,6 +24,8 @@ struct ChannelQueue {
     /// When the last chunk has had its airtime.
     busy_until: Option<Timestamp>,
     is_paused: bool,
+    /// The airtime of the keepalives since the last chunk.
+    uncharged_airtime: Duration,
 }
 
 impl ChannelQueue {
@@ -80,9 +84,15 @@ impl SendableTransfers {
     pub fn charge_airtime(&mut self, now: Timestamp, channel: ChannelId, airtime: Duration) {
         let busy_until = self.update_channel(channel, |queue| {
             queue.is_paused = true;
+            let airtime = airtime + std::mem::take(&mut queue.uncharged_airtime).min(airtime);
             *queue.busy_until.insert(queue.busy_until.map_or(now, |time| time.max(now - MAX_CREDIT)) + airtime)
         });
         self.resumptions.insert((busy_until, channel));
+    }
+
+    /// Adds the `airtime` of a message that cannot wait to that of the channel's next chunk.
+    pub fn add_airtime(&mut self, channel: ChannelId, airtime: Duration) {
+        self.channels.entry(channel).and_modify(|queue| queue.uncharged_airtime += airtime);
     }
 
     pub fn resume_channels(&mut self, now: Timestamp) {

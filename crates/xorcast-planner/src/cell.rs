@@ -45,6 +45,8 @@ pub struct Cell {
     pub delivery_ratio: f64,
     /// Follows `delivery_ratio` slowly, and limits it, because a few lossless samples must not admit a burst of requests.
     long_term_ratio: f64,
+    /// For each Wi-Fi channel with little slack, the time until its last tight deadline.
+    pub tight_channel_times_s: std::collections::BTreeMap<xorcast_proto::ChannelId, f64>,
     pub refreshed_at: Timestamp,
     paired_at: Timestamp,
     has_bus: bool,
@@ -68,6 +70,7 @@ impl Cell {
             queue: Vec::new(),
             delivery_ratio: ReceptionSamples::default().estimate_ratio(1.0 - parameters.bus_loss),
             long_term_ratio: 1.0 - parameters.bus_loss,
+            tight_channel_times_s: Default::default(),
             refreshed_at: Timestamp::default(),
             paired_at: Timestamp::default(),
             has_bus,

@@ -379,7 +379,7 @@ fn add_undeliverable_work<'a>(works: &mut Vec<OriginWork>, schedule: impl Iterat
 
 /// Marks all direct work of a phone as link-bound if some is, so that its requests use the link in deadline order.
 /// After the loss of a radio, so does that of a link that is unmeasured or needs half of its time, because a takeover
-/// or a busy origin could take the remainder.
+/// or a busy origin could take the remainder. Direct work with a tight deadline on its channel is link-bound too.
 fn extend_link_bound_work(cell: &Cell, works: &mut [OriginWork]) {
     let is_bound = |work: &&OriginWork| {
         let request = &cell.requests[work.part.request];
@@ -391,7 +391,10 @@ fn extend_link_bound_work(cell: &Cell, works: &mut [OriginWork]) {
     };
     let get_phone = |work: &OriginWork| cell.requests[work.part.request].phone;
     let phones: FxHashSet<_> = works.iter().filter(is_bound).map(get_phone).collect();
-    works.iter_mut().for_each(|work| work.is_link_bound = !work.is_relayed && phones.contains(&get_phone(work)));
+    for work in works.iter_mut() {
+        let is_bound = phones.contains(&get_phone(work)) || cell.is_channel_tight(get_phone(work), work.time_left_s);
+        work.is_link_bound = is_bound && !work.is_relayed;
+    }
 }
 
 /// Lists what players need from the origin, and then the rest of what no sharer holds.

@@ -1,14 +1,18 @@
 //! The Wi-Fi channels: the claims of the open requests, and the rates that the origins have measured.
 
-use xorcast_admission::{ChannelClaim, ChannelLedger, ChannelLoad, ChannelReport};
+use xorcast_admission::{ChannelClaim, ChannelLoad, ChannelReport, CommittedChannels};
 use xorcast_api::ChannelStatus;
 use xorcast_proto::{ChannelId, RequestId, Timestamp, VenueParameters, to_bytes_per_second};
 
 use super::VenueState;
 
 impl VenueState {
-    pub(crate) fn get_channel_ledger(&self) -> &ChannelLedger {
-        &self.channel_ledger
+    pub(crate) fn get_channel_ledger(&self) -> CommittedChannels<'_> {
+        let origins = self.origin_health.iter().filter(|origin| origin.is_alive);
+        CommittedChannels {
+            ledger: &self.channel_ledger,
+            measured_rates: origins.map(|origin| &origin.channel_rates).collect(),
+        }
     }
 
     /// Returns the channel of each seat that has one.
@@ -30,10 +34,8 @@ impl VenueState {
         self.channel_ledger.list_loads(now).map(describe_load).collect()
     }
 
-    /// Returns the bytes per second of a channel that delivers less than its configured rate.
     pub(super) fn get_measured_rate(&self, channel: ChannelId) -> Option<u64> {
-        let origins = self.origin_health.iter().filter(|origin| origin.is_alive);
-        origins.filter_map(|origin| origin.channel_rates.get(&channel).copied()).min()
+        self.get_channel_ledger().get_measured_rate(channel)
     }
 
     pub(super) fn record_claims<'a>(&mut self, claims: impl IntoIterator<Item = (&'a RequestId, &'a ChannelClaim)>) {

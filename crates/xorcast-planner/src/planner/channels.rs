@@ -3,15 +3,21 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use xorcast_admission::{ChannelBooking, ChannelClaim, ChannelLedger, ChannelReport, Scenario, compute_schedule};
+use xorcast_admission::time_budget::get_origin_time_s;
+use xorcast_admission::{ChannelBooking, ChannelClaim, ChannelReport, CommittedChannels, Scenario, compute_schedule};
 use xorcast_proto::{ChannelId, RefusalReason, RequestId, Timestamp, to_bytes_per_second};
 
 use super::Planner;
+use crate::cell::Cell;
+use crate::phones::PhoneSlot;
 use crate::request::RequestSlot;
 use crate::{PlacementView, Refusal};
 
 /// The share of a channel that remains after framing, repairs and the gaps between grants.
 const PAYLOAD_SHARE: f64 = 0.95;
+/// A deadline is tight if its channel has less slack than this. The origin then gets all work that is due by it at once,
+/// so that it serves the channel in deadline order. Otherwise players go first.
+const MIN_SLACK: Duration = Duration::from_secs(4);
 
 impl Planner {
     /// Tests a request that [`Self::admit_request`] has admitted against its channel, and forgets it if it is refused.
@@ -46,16 +52,27 @@ impl Planner {
         Err(self.draw_refusal(RefusalReason::Overloaded))
     }
 
-    /// Returns the claims that progress, roaming or a resumption have changed enough to record them in `ledger`.
-    /// A silent phone keeps its recorded claim.
-    pub fn take_channel_report(&mut self, now: Timestamp, ledger: &ChannelLedger) -> ChannelReport {
+    /// Returns the claims that progress, roaming or a resumption have changed enough to record them in the ledger.
+    /// A silent phone keeps its recorded claim. It also finds the channels' tight deadlines.
+    pub fn take_channel_report(&mut self, now: Timestamp, channels: CommittedChannels) -> ChannelReport {
         let mut report =
             ChannelReport { claims: Vec::new(), refused_counts: std::mem::take(&mut self.channel_refusals) };
         let rate = to_bytes_per_second(self.cell.parameters.channel_mbit_s) as u64;
         if rate == 0 || self.cell.requests.is_empty() {
             return report;
         }
-        let mut claims = self.measure_claims(now, |_| true);
+        let (mut claims, ledger) = (self.measure_claims(now, |_| true), channels.ledger);
+        let mut bookings = BTreeMap::new();
+        for (&request, claim) in &claims {
+            let booking = bookings.entry(claim.channel).or_insert_with(|| self.create_booking(BTreeMap::new()));
+            booking.claims.insert(request, claim.clone());
+        }
+        let find_tight_time = |(channel, booking)| {
+            let due_at =
+                ledger.find_last_tight_deadline(&booking, channels.get_measured_rate(channel), now + MIN_SLACK);
+            Some((channel, due_at?.seconds_since(now)))
+        };
+        self.cell.tight_channel_times_s = bookings.into_iter().filter_map(find_tight_time).collect();
         for (_, request) in self.cell.requests.iter().filter(|(_, request)| request.is_reporting(now)) {
             // A phone that has left its channel for another network needs nothing more of it.
             let empty_claim = |recorded: &ChannelClaim| ChannelClaim {
@@ -81,12 +98,17 @@ impl Planner {
         let has_work = parameters.channel_mbit_s > 0.0 && request.sum_deficits() > 0;
         let channel = self.cell.phones[request.phone].channel.filter(|_| has_work)?;
         let claims = self.measure_claims(now, |other| other == channel);
-        claims.contains_key(&request.id).then(|| ChannelBooking {
+        claims.contains_key(&request.id).then(|| self.create_booking(claims))
+    }
+
+    fn create_booking(&self, claims: BTreeMap<RequestId, ChannelClaim>) -> ChannelBooking {
+        let parameters = &self.cell.parameters;
+        ChannelBooking {
             claims,
             configured_bytes_per_second: to_bytes_per_second(parameters.channel_mbit_s) as u64,
             usable_percent: (100.0 * PAYLOAD_SHARE * (1.0 - parameters.tolerated_moving_share)) as u64,
             reserved_bytes_per_second: 0,
-        })
+        }
     }
 
     /// Returns the claims on the channels for which `is_included` is true. A request claims what the origin would send
@@ -124,5 +146,14 @@ impl Planner {
         }
         claims.retain(|_, claim| !claim.steps.is_empty());
         claims
+    }
+}
+
+impl Cell {
+    /// Returns whether the channel of `phone` must not idle, or serve a later deadline, before one in `time_left_s`.
+    pub fn is_channel_tight(&self, phone: PhoneSlot, time_left_s: f64) -> bool {
+        let tight_time_s = self.phones[phone].channel.and_then(|channel| self.tight_channel_times_s.get(&channel));
+        // The tight time is that of a claim, which is rounded to microseconds.
+        tight_time_s.is_some_and(|tight_time_s| get_origin_time_s(time_left_s) <= tight_time_s + 1e-3)
     }
 }

@@ -34,7 +34,8 @@ impl Generator<'_> {
         for event in &mut self.workload.events {
             let EventKind::Move { phone, cell, channel } = &mut event.kind else { continue };
             let Some(previous) = phones[*phone].channel else { continue };
-            *channel = Some(if phones[*phone].cell.replace(*cell) == Some(*cell) {
+            *channel = Some(if channel.is_some() {
+                *cell = phones[*phone].cell.unwrap_or(*cell);
                 ChannelId((previous.0 + if self.rng.bool() { 1 } else { channel_count - 1 }) % channel_count)
             } else {
                 // The channel of a random seat of the new cell.
@@ -42,17 +43,18 @@ impl Generator<'_> {
                 let (start, end) = (find_first_seat(*cell), find_first_seat(CellId(cell.0 + 1)));
                 get_channel(self.rng.usize(start..end.max(start + 1)))
             });
-            phones[*phone].channel = *channel;
+            (phones[*phone].cell, phones[*phone].channel) = (Some(*cell), *channel);
         }
     }
 
-    /// Adds moves within a cell, which have no channel yet.
+    /// Adds a move to its first cell and channel for each phone that roams. The caller corrects both.
     fn add_roaming_events(&mut self) {
-        for index in 0..self.attendees.len() {
-            let (phone, time_s) = (self.attendees[index].phone, self.draw_uniform(0.0, self.options.burst_s));
-            if self.draw_bool(self.options.roaming_share) && self.workload.phones[phone].channel.is_some() {
-                let cell = self.attendees[index].cell.get_value(time_s);
-                self.add_event(time_s, EventKind::Move { phone, cell, channel: None });
+        for phone in 0..self.workload.phones.len() {
+            let crate::Phone { cell, channel, .. } = self.workload.phones[phone];
+            let (time_s, roams) =
+                (self.draw_uniform(0.0, self.options.burst_s), self.draw_bool(self.options.roaming_share));
+            if let Some(cell) = cell.filter(|_| roams && channel.is_some()) {
+                self.add_event(time_s, EventKind::Move { phone, cell, channel });
             }
         }
     }
