@@ -20,6 +20,10 @@ pub struct Readiness {
 pub struct CellReadiness {
     pub cell: CellId,
     pub enrolled_phone_count: usize,
+    /// Present for a cell without a radio, whose sharers cannot help: the share of its forecast requests that find a
+    /// whole rendition in their own phone's cache.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cache_hit_share: Option<f64>,
     pub at_forecast_refusals: Coverage,
     pub at_tolerated_refusals: Coverage,
 }

@@ -12,7 +12,7 @@ use xorcast_planner::PlacementView;
 use xorcast_proto::{CellId, Layout, Manifest, PieceIndex, Role, VenueParameters};
 
 use super::VenueState;
-use super::catalog::Slot;
+use super::catalog::{Slot, VersionEntry};
 use super::phones::PhoneEntry;
 
 /// A clip that phones store whole counts as rebuildable if it is less probable than this that none of them shares.
@@ -58,6 +58,7 @@ impl VenueState {
         let create_cell = |index| CellReadiness {
             cell: CellId(index),
             enrolled_phone_count: 0,
+            cache_hit_share: (parameters.bus_mbit_s == 0.0).then_some(0.0),
             at_forecast_refusals: Coverage::default(),
             at_tolerated_refusals: Coverage::default(),
         };
@@ -67,6 +68,8 @@ impl VenueState {
             cells[phone.ticket_cell.0 as usize].enrolled_phone_count += 1;
             phones_by_role.entry(phone.role).or_default().push(phone);
         }
+        let lacks_radio = |phone: &&PhoneEntry| cells[phone.ticket_cell.0 as usize].cache_hit_share.is_some();
+        let phones_without_radio = Vec::from_iter(phones_by_role.values().flatten().copied().filter(lacks_radio));
         let mut clips: Vec<_> = self.catalog.list_current().collect();
         clips.sort_by(|first, second| second.forecast_weight.total_cmp(&first.forecast_weight));
         // During a match, each clip's share is a separate estimate, so their sum is not 1.
@@ -82,8 +85,19 @@ impl VenueState {
                 let segments = list_segment_pieces(&layout, &clip.version.manifest.payload);
                 (count_holders(&layout, clip.slot, &phones_by_role, cells.len()), segments)
             });
+            let renditions = [Some(*clip), self.catalog.get_low_rendition(content)];
+            let mut hit_counts = vec![0_u32; cells.len()];
+            for phone in phones_without_radio
+                .iter()
+                .filter(|phone| renditions.iter().flatten().any(|entry| has_whole_copy(phone, entry)))
+            {
+                hit_counts[phone.ticket_cell.0 as usize] += 1;
+            }
             for (index, cell) in cells.iter_mut().enumerate() {
                 let request_share = section_indexes[index].map_or(request_share, |index| share_functions[index](clip));
+                if let Some(share) = &mut cell.cache_hit_share {
+                    *share += request_share * f64::from(hit_counts[index]) / cell.enrolled_phone_count.max(1) as f64;
+                }
                 let coverages = [&mut cell.at_forecast_refusals, &mut cell.at_tolerated_refusals];
                 for (coverage, refusal_share) in coverages.into_iter().zip(refusal_shares) {
                     if supplies.as_ref().is_some_and(|(supplies, segments)| {
@@ -99,6 +113,11 @@ impl VenueState {
         }
         Readiness { clip_count: clips.len(), forecast_refusal_share, tolerated_refusal_share, cells }
     }
+}
+
+fn has_whole_copy(phone: &PhoneEntry, entry: &VersionEntry) -> bool {
+    let piece_count = phone.get_kept_length(entry.slot).saturating_sub(phone.get_retracted(entry.slot).len() as u32);
+    piece_count >= entry.version.manifest.payload.source_piece_count
 }
 
 fn list_segment_pieces(layout: &Layout, manifest: &Manifest) -> Vec<SegmentPieces> {

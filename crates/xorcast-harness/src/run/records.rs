@@ -83,6 +83,10 @@ pub async fn write_node_records(
 ) -> Result<()> {
     tokio::time::sleep(LOG_FLUSH_DELAY).await;
     let logs = NodeLogs { cluster, labels, output_directory: directory };
+    if cluster.setup.config.radios.is_empty() {
+        write_records::<SenderRecord>(directory, labels, &[])?;
+        write_records::<TrafficRecord>(directory, labels, &[])?;
+    }
     logs.convert_logs(ProcessKind::Origin, EGRESS_LOG, |record: &mut OriginRecord| record.second -= clock.zero_unix_s)?;
     logs.convert_logs(ProcessKind::Radio, SENDER_LOG, |_: &mut SenderRecord| {})?;
     logs.convert_logs(ProcessKind::Radio, FRAME_LOG, |record: &mut FrameRecord| {

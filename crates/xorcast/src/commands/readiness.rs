@@ -71,7 +71,11 @@ fn format_cells(readiness: &Readiness) -> String {
         format!("{} of {} clips, {percentage} of requests", coverage.rebuildable_clip_count, readiness.clip_count)
     };
     let format_row = |cell: &CellReadiness| {
-        let [forecast, tolerated] = [&cell.at_forecast_refusals, &cell.at_tolerated_refusals].map(format_coverage);
+        let [forecast, tolerated] =
+            match cell.cache_hit_share.map(|share| xorcast_dashboard::format_percentage(share, 0)) {
+                Some(percentage) => [format!("no radio; {percentage} of requests are cache hits"), String::new()],
+                None => [&cell.at_forecast_refusals, &cell.at_tolerated_refusals].map(format_coverage),
+            };
         [cell.cell.to_string(), cell.enrolled_phone_count.to_string(), forecast, tolerated]
     };
     format_table(["CELL", "PHONES", &forecast_header, &tolerated_header], readiness.cells.iter().map(format_row))
@@ -83,6 +87,9 @@ fn format_missing_clips(cell: &CellReadiness) -> String {
         [clip_id.clone(), if is_always_missing { "the forecast refusals" } else { "the tolerated refusals" }.to_owned()]
     };
     match cell.at_tolerated_refusals.missing_clip_ids.as_slice() {
+        _ if cell.cache_hit_share.is_some() => {
+            "The cell has no radio, so the origin serves every cache miss.".to_owned()
+        }
         [] => "The cell could rebuild every clip.".to_owned(),
         clip_ids => format_table(["CLIP", "NEEDS THE ORIGIN AT"], clip_ids.iter().map(format_row)),
     }

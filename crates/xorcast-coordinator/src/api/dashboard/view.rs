@@ -14,8 +14,12 @@ use crate::monitor::{Observations, ReplicaStatistics};
 /// A cell is ready if its sharers can rebuild the clips of this share of the forecast requests.
 const READY_REQUEST_SHARE: f64 = 0.9;
 
+/// A cell without a radio depends on the origin in any case, so it is ready once its phones have whole clips.
 pub fn is_cell_ready(cell: &CellReadiness) -> bool {
-    cell.at_forecast_refusals.rebuildable_request_share >= READY_REQUEST_SHARE
+    match cell.cache_hit_share {
+        Some(share) => share > 0.0,
+        None => cell.at_forecast_refusals.rebuildable_request_share >= READY_REQUEST_SHARE,
+    }
 }
 
 pub fn describe_cells(
@@ -62,14 +66,18 @@ pub fn describe_readiness(
     progress: Option<&PlacementProgress>,
     readiness: Option<&Readiness>,
 ) -> ReadinessView {
-    let get_share = |cell: &CellReadiness| cell.at_forecast_refusals.rebuildable_request_share;
+    let get_share =
+        |cell: &CellReadiness| cell.cache_hit_share.unwrap_or(cell.at_forecast_refusals.rebuildable_request_share);
     let mut cells: Vec<_> = readiness.iter().flat_map(|readiness| &readiness.cells).collect();
     cells.sort_by(|first, second| get_share(first).total_cmp(&get_share(second)));
     let ready_count = cells.iter().filter(|cell| is_cell_ready(cell)).count();
     let (ready_value, ready_note) = match readiness {
         Some(_) => (
             format!("{ready_count} of {}", cells.len()),
-            format!("cover {}% of the forecast", 100.0 * READY_REQUEST_SHARE),
+            match cells.iter().all(|cell| cell.cache_hit_share.is_some()) {
+                true => "have clips on their phones".to_owned(),
+                false => format!("cover {}% of the forecast", 100.0 * READY_REQUEST_SHARE),
+            },
         ),
         None => ("–".to_owned(), "being computed".to_owned()),
     };
@@ -91,12 +99,14 @@ pub fn describe_readiness(
         Figure::new("Clips", format_count(status.clip_count as u64), allocation),
     ];
     let describe_cell = |cell: &&CellReadiness| {
-        let value = format!(
-            "{}; {} after the tolerated loss of sharers; {} phones",
-            format_percentage(get_share(cell), 1),
-            format_percentage(cell.at_tolerated_refusals.rebuildable_request_share, 1),
-            format_count(cell.enrolled_phone_count as u64)
-        );
+        let tolerated_share = format_percentage(cell.at_tolerated_refusals.rebuildable_request_share, 1);
+        let note = match cell.cache_hit_share {
+            Some(_) => " cache hits; no radio".to_owned(),
+            None => format!("; {tolerated_share} after the tolerated loss of sharers"),
+        };
+        let (share, phone_count) =
+            (format_percentage(get_share(cell), 1), format_count(cell.enrolled_phone_count as u64));
+        let value = format!("{share}{note}; {phone_count} phones");
         let health = if is_cell_ready(cell) { Health::Good } else { Health::Degraded };
         Row::new(format!("Cell {}", cell.cell), value, Indicator::Health(health))
     };

@@ -30,6 +30,10 @@ async fn full_channel_refuses_the_phones_of_every_cell_until_one_roams() -> Resu
     assert!(cluster.setup.config.radios.is_empty());
     cluster.operator.publish_clips([generate_clip("goal", 0)]).await?;
     api.import_seats(b"seat,cell,channel\nA,0,7\nB,1,7\nC,1,\n").await?;
+    let mut filled_phone = cluster.start_phone(xorcast_harness::PhoneOptions::new(PhoneId(3), 10_000_000)).await?;
+    let has_cache_hits = async || Ok(api.get_readiness().await?.cells[0].cache_hit_share == Some(1.0));
+    filled_phone.wait_for_fill().await?;
+    wait_until("the cache hits of cell 0", TIMEOUT, has_cache_hits).await?;
     cluster.operator.start_match().await?;
     let mut phones = Vec::new();
     for (seat, id) in [("A", PhoneId(1)), ("B", PhoneId(2))] {
