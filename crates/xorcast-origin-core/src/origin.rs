@@ -36,10 +36,13 @@ const CHANNEL_PACE_SHARE: f64 = 0.985;
 const CHANNEL_CHUNK_S: f64 = 0.02;
 /// Limits the pause after one message on a channel whose rate is almost 0.
 const MAX_AIRTIME_S: f64 = 60.0;
-/// While requests use any channel, and for this long afterwards, the fills of all origins to phones on an unknown channel
-/// get this share of one channel's rate. That fits into the reserve for roaming.
-const REQUEST_MEMORY: Duration = Duration::from_secs(5);
-const UNKNOWN_FILL_SHARE: f64 = 0.05;
+/// A message's framing is about 1% of a chunk of this size, so a slow channel's chunks are no smaller.
+const MIN_CHANNEL_CHUNK_BYTES: u64 = 4096;
+/// Fills use at most this share of a channel. Their phones measure nothing, so a slower channel would queue their bytes.
+const FILL_AIRTIME_SHARE: f64 = 0.5;
+/// The fills of all origins to phones on an unknown channel count as one channel of this share of the configured rate.
+/// That fits into the reserve for roaming.
+const UNKNOWN_FILL_SHARE: f64 = 0.1;
 const KEEPALIVE_SCAN_INTERVAL: Duration = Duration::from_millis(20);
 const SOURCE_POLL_INTERVAL: Duration = Duration::from_millis(4);
 /// Limit on unsent rejections. Further ones are dropped, and their phones time out.
@@ -118,8 +121,6 @@ pub struct Origin<S: PieceSource> {
     source: S,
     queue: TransferQueue<S::Clip>,
     channel_meter: ChannelMeter,
-    /// When a fetch on a channel last got a chunk.
-    channel_used_at: Option<Timestamp>,
     read_ahead: ReadAhead,
     is_placement: bool,
     /// Empty unless `is_placement`.
@@ -144,7 +145,6 @@ impl<S: PieceSource> Origin<S> {
             source,
             queue: TransferQueue::new(config.connection_window_bytes),
             channel_meter: ChannelMeter::new(config.channel_bytes_per_second.unwrap_or_default()),
-            channel_used_at: None,
             read_ahead: ReadAhead::default(),
             is_placement: false,
             link: LinkQueue::default(),
@@ -512,30 +512,25 @@ impl<S: PieceSource> Origin<S> {
     }
 
     /// Returns the bytes per second that the origin sends on `channel`.
-    fn get_channel_pace(&self, now: Timestamp, channel: ChannelId) -> f64 {
-        let share = match self.channel_used_at {
-            _ if channel != UNKNOWN_CHANNEL => CHANNEL_PACE_SHARE,
-            Some(time) if now - time < REQUEST_MEMORY => UNKNOWN_FILL_SHARE / f64::from(self.config.origin_count),
-            _ => 1.0 / f64::from(self.config.origin_count),
+    fn get_channel_pace(&self, channel: ChannelId) -> f64 {
+        let share = match channel {
+            UNKNOWN_CHANNEL => UNKNOWN_FILL_SHARE / f64::from(self.config.origin_count),
+            _ => CHANNEL_PACE_SHARE,
         };
         share * self.channel_meter.get_rate(channel)
     }
 
     /// Returns the channel of `connection`, if it has one, and the airtime of `byte_count` bytes on it.
-    fn measure_airtime(
-        &self,
-        now: Timestamp,
-        connection: ConnectionId,
-        byte_count: u64,
-    ) -> Option<(ChannelId, Duration)> {
+    fn measure_airtime(&self, connection: ConnectionId, byte_count: u64) -> Option<(ChannelId, Duration)> {
         let channel = self.queue.sendable.get_channel(connection)?;
-        let airtime_s = byte_count as f64 / self.get_channel_pace(now, channel);
+        let airtime_s = byte_count as f64 / self.get_channel_pace(channel);
         Some((channel, Duration::from_secs_f64(airtime_s.min(MAX_AIRTIME_S))))
     }
 
     fn insert_transfer(&mut self, now: Timestamp, key: FetchKey, mut transfer: Transfer<S::Clip>) {
         if let Some(channel) = self.queue.sendable.get_channel(key.0) {
-            transfer.max_chunk_bytes = (self.get_channel_pace(now, channel) * CHANNEL_CHUNK_S) as u64;
+            transfer.max_chunk_bytes =
+                MIN_CHANNEL_CHUNK_BYTES.max((self.get_channel_pace(channel) * CHANNEL_CHUNK_S) as u64);
         }
         self.queue.insert(now, key, Entry::Ready(transfer));
     }
@@ -602,9 +597,11 @@ impl<S: PieceSource> Origin<S> {
             self.uncharged_handshake_bytes -= handshake_bytes;
             outputs.push(chunk);
             let (is_finished, is_fill) = (transfer.is_finished(), transfer.is_fill());
-            if let Some((channel, airtime)) = self.measure_airtime(now, key.0, chunk_bytes) {
+            if let Some((channel, airtime)) = self.measure_airtime(key.0, chunk_bytes) {
                 self.queue.sendable.charge_airtime(now, channel, airtime);
-                self.channel_used_at = self.channel_used_at.max((!is_fill).then_some(now));
+                if is_fill {
+                    self.queue.sendable.delay_fills(channel, airtime.mul_f64(FILL_AIRTIME_SHARE.recip() - 1.0));
+                }
             }
             self.queue.record_sent(now, key.0, charged_bytes);
             self.is_rejection_next = true;
@@ -625,7 +622,7 @@ impl<S: PieceSource> Origin<S> {
         if let Err(base_time) = self.base_limiter.try_charge(charged_bytes) {
             self.share_limiter.try_charge(charged_bytes).map_err(|share_time| share_time.min(base_time))?;
         }
-        if let Some((channel, airtime)) = self.measure_airtime(now, connection, charged_bytes) {
+        if let Some((channel, airtime)) = self.measure_airtime(connection, charged_bytes) {
             self.queue.sendable.add_airtime(channel, airtime);
         }
         self.queue.record_sent(now, connection, charged_bytes);

@@ -24,13 +24,16 @@ struct ChannelQueue {
     /// When the last chunk has had its airtime.
     busy_until: Option<Timestamp>,
     is_paused: bool,
+    /// The time after `busy_until` that only fetches may use.
+    fill_delay: Duration,
     /// The airtime of the keepalives since the last chunk.
     uncharged_airtime: Duration,
 }
 
 impl ChannelQueue {
     fn get_ready_transfer(&self) -> Option<(Rank, FetchKey)> {
-        self.transfers.first_key_value().filter(|_| !self.is_paused).map(|(&rank, &key)| (rank, key))
+        let is_ready = |&(&(priority, ..), _): &(&Rank, _)| priority < Priority::Fill || self.fill_delay.is_zero();
+        self.transfers.first_key_value().filter(|_| !self.is_paused).filter(is_ready).map(|(&rank, &key)| (rank, key))
     }
 }
 
@@ -82,12 +85,19 @@ impl SendableTransfers {
 
     /// Pauses `channel`, which must not be paused, for the `airtime` of a chunk that is sent at `now`.
     pub fn charge_airtime(&mut self, now: Timestamp, channel: ChannelId, airtime: Duration) {
+        let end_of_delay = self.channels.get(&channel).and_then(|queue| Some(queue.busy_until? + queue.fill_delay));
+        end_of_delay.inspect(|&time| _ = self.resumptions.remove(&(time, channel)));
         let busy_until = self.update_channel(channel, |queue| {
-            queue.is_paused = true;
+            (queue.is_paused, queue.fill_delay) = (true, Duration::ZERO);
             let airtime = airtime + std::mem::take(&mut queue.uncharged_airtime).min(airtime);
             *queue.busy_until.insert(queue.busy_until.map_or(now, |time| time.max(now - MAX_CREDIT)) + airtime)
         });
         self.resumptions.insert((busy_until, channel));
+    }
+
+    /// Keeps fills off the paused `channel` for a further `delay`, or until it has carried a fetch.
+    pub fn delay_fills(&mut self, channel: ChannelId, delay: Duration) {
+        self.channels.entry(channel).and_modify(|queue| queue.fill_delay = delay);
     }
 
     /// Adds the `airtime` of a message that cannot wait to that of the channel's next chunk.
@@ -98,7 +108,13 @@ impl SendableTransfers {
     pub fn resume_channels(&mut self, now: Timestamp) {
         while let Some(&(time, channel)) = self.resumptions.first().filter(|&&(time, _)| time <= now) {
             self.resumptions.remove(&(time, channel));
-            self.update_channel(channel, |queue| queue.is_paused = false);
+            let end_of_delay = self.update_channel(channel, |queue| {
+                if !std::mem::take(&mut queue.is_paused) {
+                    (queue.busy_until, queue.fill_delay) = (Some(time), Duration::ZERO);
+                }
+                (!queue.fill_delay.is_zero()).then_some(time + queue.fill_delay)
+            });
+            self.resumptions.extend(end_of_delay.map(|time| (time, channel)));
         }
     }
 
@@ -130,7 +146,7 @@ impl SendableTransfers {
         queue.get_ready_transfer().inspect(|(rank, _)| _ = self.ready.remove(rank));
         let result = change(queue);
         self.ready.extend(queue.get_ready_transfer());
-        if queue.transfers.is_empty() && !queue.is_paused {
+        if queue.transfers.is_empty() && !queue.is_paused && queue.fill_delay.is_zero() {
             self.channels.remove(&channel);
         }
         result

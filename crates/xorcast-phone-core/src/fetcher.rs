@@ -146,6 +146,8 @@ pub(crate) struct Fetcher {
     channel: Option<ChannelId>,
     /// The next report, and the time of its first bytes.
     open_report: Option<(Timestamp, TransferReport)>,
+    /// When the origin that schedules `channel` has last shown that it serves.
+    channel_origin_heard_at: Option<Timestamp>,
     pub origin_count: usize,
     pub round_trip: Duration,
     pub measured_round_trip: Option<Duration>,
@@ -171,6 +173,7 @@ impl Fetcher {
             phone,
             channel: None,
             open_report: None,
+            channel_origin_heard_at: None,
             origin_count: origin_count.max(1),
             round_trip,
             measured_round_trip: None,
@@ -190,18 +193,24 @@ impl Fetcher {
         self.channel
     }
 
-    /// New fetches go to the origin of `channel`. The open ones stay, and their origins learn of it.
-    pub fn set_channel(&mut self, channel: Option<ChannelId>, outputs: &mut Vec<Output>) {
-        let first_origin = self.list_origins()[0];
-        (self.channel, self.open_report) = (channel, None);
+    /// The fetches move to the origin that schedules `channel`, or their origin learns of it.
+    pub fn set_channel(&mut self, now: Timestamp, channel: Option<ChannelId>, outputs: &mut Vec<Output>) {
+        let previous_origin = self.list_origins()[0];
+        (self.channel, self.open_report, self.channel_origin_heard_at) = (channel, None, None);
         // A phone that has failed over stays away from the origin that has failed it.
-        if self.preferred_origin == first_origin {
+        if self.preferred_origin == previous_origin {
             self.preferred_origin = self.list_origins()[0];
         }
-        let origins = self.fetches.iter().flat_map(|fetch| &fetch.attempts).map(|attempt| attempt.origin);
-        for origin in std::collections::BTreeSet::from_iter(origins) {
+        let origin = self.preferred_origin;
+        if self.fetches.iter().flat_map(|fetch| &fetch.attempts).any(|attempt| attempt.origin == origin) {
             let request = OriginRequest::ReportTransfer(TransferReport { channel, ..TransferReport::default() });
             outputs.push(Output::SendToOrigin { origin, request });
+        }
+        for index in 0..self.fetches.len() {
+            if self.fetches[index].origin != origin && !self.fetches[index].is_delayed {
+                self.fetches[index].cancel_attempts(|attempt| attempt.origin != origin, outputs);
+                self.send_fetch(now, index, outputs);
+            }
         }
     }
 
@@ -317,6 +326,10 @@ impl Fetcher {
         if !is_rejection {
             self.extend_silence_timeout(now, origin);
         }
+        // A stall of the phone looks like a silent origin. Two origins cannot keep one channel's order, so it returns.
+        if !is_rejection && self.channel.is_some() && origin == self.list_origins()[0] {
+            (self.preferred_origin, self.channel_origin_heard_at) = (origin, Some(now));
+        }
         let (mut answered_index, silence_timeout) = (None, self.get_silence_timeout(now));
         for (index, fetch) in self.fetches.iter_mut().enumerate() {
             let Some(attempt) = fetch.attempts.iter_mut().find(|attempt| attempt.origin == origin) else { continue };
@@ -341,7 +354,9 @@ impl Fetcher {
         }
         fetch.cancel_attempts(|attempt| attempt.origin != origin, outputs);
         (fetch.origin, fetch.is_delayed, fetch.timeout_at) = (origin, false, now + silence_timeout);
-        self.preferred_origin = origin;
+        if self.channel_origin_heard_at.is_none_or(|time| now - time >= ORIGIN_TIMEOUT) {
+            self.preferred_origin = origin;
+        }
         Some(index)
     }
 

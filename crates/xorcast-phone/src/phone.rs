@@ -32,9 +32,9 @@ impl Phone {
         let (mut tasks, ticket_channel) = (JoinSet::new(), options.ticket_channel);
         let has_channels = options.cluster.venue.channel_mbit_s > 0.0;
         let driver = Driver::start(options, &mut tasks).await?;
-        driver.update_delivery(|delivery, _, outputs| {
-            delivery.enable_channels(has_channels, outputs);
-            delivery.set_channel(ticket_channel, outputs);
+        driver.update_delivery(|delivery, now, outputs| {
+            delivery.enable_channels(now, has_channels, outputs);
+            delivery.set_channel(now, ticket_channel, outputs);
         });
         Ok(Self { driver, tasks })
     }
@@ -170,7 +170,7 @@ impl Phone {
     /// Tells the venue the Wi-Fi channel of the phone's access point, so that its requests get their share of it.
     /// Pass `None` on another network. A phone with `None` is served like any other, at the rate that it measures.
     pub fn set_channel(&self, channel: Option<xorcast_proto::ChannelId>) {
-        self.driver.update_delivery(|delivery, _, outputs| delivery.set_channel(channel, outputs));
+        self.driver.update_delivery(|delivery, now, outputs| delivery.set_channel(now, channel, outputs));
     }
 
     /// Requests the current version of a clip in its original rendition.

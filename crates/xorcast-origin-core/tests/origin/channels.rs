@@ -14,7 +14,7 @@ fn channel_is_served_at_its_rate_in_deadline_order_and_delays_no_other_phone() {
     let grant = COORDINATOR_KEY.sign(FillGrant { phone: PhoneId(0), byte_count: 100_000, expires_at: get_time(9000) });
     let fill = verify_fill(&key, PhoneId(0), &grant).unwrap().with_channel(channel);
     origin.handle_fill(START, ConnectionId(0), fill, 100_000, 200, &mut outputs);
-    // Each transfer takes the channel 1 s. Phone 3 gets its first chunk before it roams.
+    // Each transfer takes the channel 1 s, and a fill uses half of its time. Phone 3 gets its first chunk before it roams.
     for (phone, deadline_ms, channel) in [(1, 9000, channel), (2, 5000, channel), (3, 7000, None), (4, 9500, None)] {
         let authorization = Box::new(sign_grant(create_grant(phone, 100, Priority::Rescue, get_time(deadline_ms))));
         let request = OriginRequest::Fetch { id: 1, authorization, query: query_pieces(0..100), channel };
@@ -31,7 +31,7 @@ fn channel_is_served_at_its_rate_in_deadline_order_and_delays_no_other_phone() {
             }
         }
     }
-    for (finish_s, expected_s) in finish_times_s.into_iter().zip([4.0, 3.0, 1.0, 1.8, 0.1]) {
+    for (finish_s, expected_s) in finish_times_s.into_iter().zip([5.0, 3.0, 1.0, 1.8, 0.1]) {
         assert!((expected_s..expected_s + 0.25).contains(&finish_s), "{finish_times_s:?}");
     }
 }

@@ -9,11 +9,11 @@ use crate::Output;
 
 impl Phone {
     /// Sets the Wi-Fi channel, or `None` if the phone is on none or cannot tell.
-    pub fn set_channel(&mut self, channel: Option<ChannelId>, outputs: &mut Vec<Output>) {
+    pub fn set_channel(&mut self, now: Timestamp, channel: Option<ChannelId>, outputs: &mut Vec<Output>) {
         self.reported_channel = channel;
         let channel = channel.filter(|_| self.venue_has_channels);
         if channel != self.get_channel() {
-            self.fetcher.set_channel(channel, outputs);
+            self.fetcher.set_channel(now, channel, outputs);
             self.send_status_to_planner(outputs);
         }
     }
@@ -24,9 +24,9 @@ impl Phone {
     }
 
     /// Sets whether the venue's configuration has `channel_mbit_s`. The initial value is `false`.
-    pub fn enable_channels(&mut self, is_enabled: bool, outputs: &mut Vec<Output>) {
+    pub fn enable_channels(&mut self, now: Timestamp, is_enabled: bool, outputs: &mut Vec<Output>) {
         self.venue_has_channels = is_enabled;
-        self.set_channel(self.reported_channel, outputs);
+        self.set_channel(now, self.reported_channel, outputs);
     }
 
     /// Takes `byte_count` bytes from an origin that have arrived over `duration`, during which a response was incomplete.

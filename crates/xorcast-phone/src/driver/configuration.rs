@@ -138,7 +138,7 @@ impl Driver {
         choose_token: impl FnOnce(&ClusterConfig, &Token) -> Token,
     ) -> Result<(), ConfigError> {
         // The lock orders the updates of several replicas.
-        self.update_delivery(|delivery, _, outputs| {
+        self.update_delivery(|delivery, now, outputs| {
             let current = self.get_credentials();
             let cluster = choose_config(&current.cluster)?;
             let token = choose_token(&cluster, &current.token);
@@ -146,7 +146,7 @@ impl Driver {
                 let credentials = Credentials::new(cluster, token, &self.dialer)?;
                 let ClusterConfig { venue, origins, trust, .. } = &credentials.cluster;
                 delivery.set_venue(venue, origins.len(), trust.origin_key);
-                delivery.enable_channels(venue.channel_mbit_s > 0.0, outputs);
+                delivery.enable_channels(now, venue.channel_mbit_s > 0.0, outputs);
                 self.credentials.send_replace(credentials);
             }
             Ok::<_, ConfigError>(())

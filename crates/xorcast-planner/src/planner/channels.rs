@@ -15,6 +15,10 @@ use crate::{PlacementView, Refusal};
 
 /// The share of a channel that remains after framing, repairs and the gaps between grants.
 const PAYLOAD_SHARE: f64 = 0.95;
+/// What the origin's keepalives take while a phone's fetches wait. It matters only on a very slow channel.
+const KEEPALIVE_BYTES_PER_SECOND: f64 = 210.0;
+/// A link limits its phone if its usable rate is below this share of the channel's.
+const SLOW_LINK_SHARE: f64 = 0.6;
 /// A deadline is tight if its channel has less slack than this. The origin then gets all work that is due by it at once,
 /// so that it serves the channel in deadline order. Otherwise players go first.
 const MIN_SLACK: Duration = Duration::from_secs(4);
@@ -145,11 +149,23 @@ impl Planner {
             }
         }
         claims.retain(|_, claim| !claim.steps.is_empty());
+        for (due_at, byte_count) in claims.values_mut().map(|claim| &mut claim.steps[0]) {
+            *byte_count +=
+                (KEEPALIVE_BYTES_PER_SECOND * due_at.seconds_since(now).min(cell.parameters.deadline_s)) as u64;
+        }
         claims
     }
 }
 
 impl Cell {
+    /// Returns whether the tight channel of `phone`, rather than its own link, limits work that is due in `time_left_s`.
+    pub fn is_channel_bound(&self, phone: PhoneSlot, time_left_s: f64) -> bool {
+        let piece_rate =
+            to_bytes_per_second(self.parameters.channel_mbit_s) / self.parameters.geometry.piece_bytes() as f64;
+        self.is_channel_tight(phone, time_left_s)
+            && self.get_link(phone).piece_rate.is_none_or(|link_rate| link_rate >= SLOW_LINK_SHARE * piece_rate)
+    }
+
     /// Returns whether the channel of `phone` must not idle, or serve a later deadline, before one in `time_left_s`.
     pub fn is_channel_tight(&self, phone: PhoneSlot, time_left_s: f64) -> bool {
         let tight_time_s = self.phones[phone].channel.and_then(|channel| self.tight_channel_times_s.get(&channel));

@@ -236,8 +236,8 @@ impl PhoneNode {
         let (workload, channel) = (runtime.context.workload, self.channel);
         if workload.has_channels() && workload.phones[self.index].reports_channel && self.pause_backlog.is_none() {
             self.call_phone(now, runtime, |phone, outputs| {
-                phone.enable_channels(true, outputs);
-                phone.set_channel(channel, outputs)
+                phone.enable_channels(now, true, outputs);
+                phone.set_channel(now, channel, outputs)
             });
         }
     }
