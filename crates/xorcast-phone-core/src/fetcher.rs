@@ -30,6 +30,8 @@ const MIN_STALL: Duration = Duration::from_millis(250);
 const BACKLOG_READ_TIME: Duration = Duration::from_millis(20);
 /// A doubled timeout applies for this long.
 const BACKOFF_LIFETIME: Duration = Duration::from_secs(120);
+/// A phone that has left its channel's origin tries it with one fetch in this interval.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A phone on a channel reports what it has received at this interval.
 const TRANSFER_REPORT_INTERVAL: Duration = Duration::from_millis(400);
 
@@ -148,6 +150,7 @@ pub(crate) struct Fetcher {
     open_report: Option<(Timestamp, TransferReport)>,
     /// When the origin that schedules `channel` has last shown that it serves.
     channel_origin_heard_at: Option<Timestamp>,
+    next_probe_at: Timestamp,
     pub origin_count: usize,
     pub round_trip: Duration,
     pub measured_round_trip: Option<Duration>,
@@ -174,6 +177,7 @@ impl Fetcher {
             channel: None,
             open_report: None,
             channel_origin_heard_at: None,
+            next_probe_at: Timestamp::default(),
             origin_count: origin_count.max(1),
             round_trip,
             measured_round_trip: None,
@@ -255,7 +259,13 @@ impl Fetcher {
             (self.preferred_origin, self.last_response) = (self.list_origins()[0], None);
         }
         self.fetches.push(fetch);
+        let preferred_origin = self.preferred_origin;
+        // The other phones of the channel use its origin as soon as that has restarted.
+        if self.channel.is_some() && now >= self.next_probe_at {
+            (self.preferred_origin, self.next_probe_at) = (self.list_origins()[0], now + PROBE_INTERVAL);
+        }
         self.send_fetch(now, self.fetches.len() - 1, outputs);
+        self.preferred_origin = preferred_origin;
     }
 
     fn get_failover_timeout(&self, now: Timestamp) -> Duration {

@@ -25,6 +25,8 @@ struct Transfer {
     start_s: f64,
     due_s: f64,
     byte_count: f64,
+    /// The origin cannot order the bytes of a phone that does not report its channel, so they count as going first.
+    is_ordered: bool,
 }
 
 /// Each phone's channel, and each channel's rate in bytes per second.
@@ -63,7 +65,9 @@ impl ChannelHistory {
                 time_s = next.start_s;
             }
             while let Some(transfer) = transfers.pop_if(|next| next.start_s < time_s + STEP_S) {
-                open_transfers.insert(open_transfers.partition_point(|other| other.due_s <= transfer.due_s), transfer);
+                let get_rank = |transfer: &Transfer| (transfer.is_ordered, transfer.due_s);
+                open_transfers
+                    .insert(open_transfers.partition_point(|other| get_rank(other) <= get_rank(&transfer)), transfer);
             }
             let mut free_bytes = FxHashMap::default();
             open_transfers.retain_mut(|transfer| {
@@ -76,7 +80,7 @@ impl ChannelHistory {
                 if transfer.byte_count > 0.0 {
                     visit(time_s, channel, transfer);
                 }
-                transfer.byte_count > 0.0 && time_s < transfer.due_s
+                transfer.byte_count > 0.0 && (time_s < transfer.due_s || !transfer.is_ordered)
             });
             time_s += STEP_S;
         }
@@ -97,7 +101,10 @@ pub(super) fn check_channel_rates(workload: &Workload, summaries: &[RequestSumma
         let mut channels = history.phones[phone].list_values(start_s - MOVE_TOLERANCE_S, finish_s + MAX_BURST_S);
         if channels.nth(1).is_none() && transfers.get(&(phone, clip)).is_none_or(|other| other.byte_count < byte_count)
         {
-            transfers.insert((phone, clip), Transfer { phone, start_s, due_s: finish_s + MAX_BURST_S, byte_count });
+            transfers.insert(
+                (phone, clip),
+                Transfer { phone, start_s, due_s: finish_s + MAX_BURST_S, byte_count, is_ordered: true },
+            );
         }
     }
     history.run_ideal_schedule(transfers.into_values().collect(), |time_s, channel, transfer| {
@@ -136,6 +143,7 @@ impl ChannelOverloads {
                 start_s,
                 due_s: start_s + scenario.deadline_s + f64::from(index) * part_s - reserve_s,
                 byte_count: bytes.origin as f64 / f64::from(part_count),
+                is_ordered: workload.phones[phone].reports_channel,
             }));
             let channels = &history.phones[phone];
             for time_s in channels.list_change_times().filter(|time_s| (start_s..end_s).contains(time_s)) {
@@ -156,7 +164,9 @@ impl ChannelOverloads {
             }
         }
         history.run_ideal_schedule(transfers, |time_s, channel, transfer| {
-            missed_deadlines.extend((time_s >= transfer.due_s).then_some((channel, transfer.due_s)));
+            missed_deadlines.extend(
+                (transfer.due_s..transfer.due_s + 2.0 * STEP_S).contains(&time_s).then_some((channel, transfer.due_s)),
+            );
         });
         Self { history, deadline_s: scenario.deadline_s, missed_deadlines, disturbances }
     }
