@@ -22,6 +22,9 @@ use crate::types::{Application, LogId, TypeConfig, to_log_id, to_position};
 
 /// Limits the rate of an archive's syncs.
 const MIN_PULL_DURATION: Duration = Duration::from_millis(20);
+/// Each further group of this many archives adds [`MIN_PULL_DURATION`], which limits the rate of the leader's answers.
+/// A confirmation waits only for the next pull of any archive.
+const ARCHIVES_PER_GROUP: usize = 4;
 /// The rate at which all archives together may compact their logs.
 const COMPACTION_BYTES_PER_SECOND: f64 = 50e6;
 
@@ -40,7 +43,8 @@ impl<A: Application> RaftNode<A> {
         let (received_at, PullRequest { origin_index, status }) = (Instant::now(), decode_record(&request)?);
         let deadline = received_at + PULL_HOLD_TIME;
         let raft = timeout_at(deadline, self.wait_for_update(origin_index.into(), &status)).await.ok().transpose()?;
-        sleep_until(received_at + MIN_PULL_DURATION).await;
+        let group_count = self.origins.count_servers().div_ceil(ARCHIVES_PER_GROUP) as u32;
+        sleep_until(deadline.min(received_at + MIN_PULL_DURATION * group_count)).await;
         let update = match raft.flatten() {
             Some(raft) => self.build_update(raft, &status).await?,
             None => None,
