@@ -17,7 +17,8 @@ use super::Driver;
 
 /// With a handshake of three round trips and a request of one, it leaves 0.6 s of a decision's 1 s to the coordinator.
 pub(super) const REPLACEMENT_DELAY: Duration = Duration::from_millis(400);
-const CLOCK_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Each poll costs two wakeups, which are most of those of an idle phone.
+const CLOCK_POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// A longer time between two polls of the clock is a suspension.
 const MAX_POLL_GAP: Duration = Duration::from_secs(3);
 
