@@ -22,12 +22,16 @@ const CONNECTIONS_PER_PORT: usize = 3 * FILE_LIMIT;
 const TIMEOUT: Duration = Duration::from_secs(25);
 
 async fn start_limited_cluster() -> Result<(LocalCluster, TempDir)> {
+    start_limited_replicas(1).await
+}
+
+async fn start_limited_replicas(coordinator_count: usize) -> Result<(LocalCluster, TempDir)> {
     let directory = tempfile::tempdir()?;
     let wrapper = format!("#!/bin/sh\necho $$ > $0-$1.pid\nulimit -n {FILE_LIMIT}\nexec {XORCAST} \"$@\"");
     run_script(directory.path(), &format!("echo '{wrapper}' > xorcast; chmod +x xorcast"));
     let venue = VenueParameters { cell_count: 1, tolerated_cell_outages: 0, ..VenueParameters::reference(50) };
     let options = ClusterOptions::new(directory.path().join("xorcast"), venue);
-    let cluster = LocalCluster::start(ClusterOptions { coordinator_count: 1, origin_count: 1, ..options }).await?;
+    let cluster = LocalCluster::start(ClusterOptions { coordinator_count, origin_count: 1, ..options }).await?;
     Ok((cluster, directory))
 }
 
@@ -103,6 +107,34 @@ async fn replica_serves_more_phones_than_it_has_files() -> Result<()> {
     let connections = stream::iter(0..FILE_LIMIT).map(connect_phone).buffer_unordered(FILE_LIMIT / 10);
     let _connections: Vec<_> = connections.try_collect().await?;
     timeout(TIMEOUT, check_service(&cluster)).await?
+}
+
+#[tokio::test]
+async fn standby_that_is_short_of_files_has_a_phone_only_while_it_shares() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let (cluster, _directory) = start_limited_replicas(3).await?;
+    cluster.operator.start_match().await?;
+    let phone = xorcast_phone::Phone::start(cluster.build_app_options(PhoneId(1), 0)).await?;
+    cluster.connect_radios().await?.set_phone_cells(&[(PhoneId(1), Some(xorcast_proto::CellId(0)))]).await?;
+    let mut statuses = phone.watch_status();
+    timeout(TIMEOUT, statuses.wait_for(|status| status.connected_replica_count == 3)).await??;
+    // A replica has a target of 54 connections and a limit of 72. These are never silent, so it keeps them.
+    let (config, mut connections) = (&cluster.setup.config, tokio::task::JoinSet::new());
+    for index in 0..120 {
+        let token = cluster.setup.issue_token(Scope::Phone(PhoneId(2 + index as u64)));
+        let connector = Connector::for_phone(config, ServerRole::Coordinator, token)?;
+        let (reader, mut writer) = connector.connect(&config.coordinators[1 + index % 2].phone_address, 1024).await?;
+        connections.spawn(async move {
+            let _reader = reader;
+            while writer.send(&xorcast_proto::PhoneMessage::Echo { id: 1 }).await.is_ok() {
+                tokio::time::sleep(Duration::from_millis(500)).await;
+            }
+        });
+    }
+    timeout(TIMEOUT, statuses.wait_for(|status| status.connected_replica_count < 3)).await??;
+    phone.set_consent(true).await?;
+    timeout(TIMEOUT, statuses.wait_for(|status| status.connected_replica_count == 3)).await??;
+    Ok(())
 }
 
 /// A new modification time makes the origin open the file again, while its limit allows no new descriptor.

@@ -136,6 +136,23 @@ async fn phone_connects_only_to_the_replicas_of_its_current_cell() -> Result<()>
     Ok(())
 }
 
+#[tokio::test]
+async fn phone_whose_two_replicas_are_down_is_served_by_a_third() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let venue = VenueParameters { cell_count: 1, tolerated_cell_outages: 0, ..VenueParameters::reference(50) };
+    let options =
+        ClusterOptions { coordinator_count: 5, replicas_per_phone: Some(2), ..ClusterOptions::new(XORCAST, venue) };
+    let mut cluster = LocalCluster::start(options).await?;
+    cluster.operator.publish_clips([generate_clip("0", 0)]).await?;
+    let phone = Phone::start(PhoneOptions { radio: RadioBackEnd::None, ..build_options(&cluster, 0) }).await?;
+    phone.fetch_clip("0", TIMEOUT).await?;
+    for replica in Vec::from_iter(cluster.setup.config.list_phone_replicas(CellId(0))) {
+        cluster.kill_node(xorcast_harness::NodeId::Coordinator(replica.0.into())).await;
+    }
+    phone.fetch_clip("0", TIMEOUT).await?;
+    Ok(())
+}
+
 /// journal/bugs/abandoned-requests-appear-nowhere.md
 #[tokio::test]
 async fn status_counts_an_abandoned_request_with_its_wait() -> Result<()> {
