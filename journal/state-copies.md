@@ -50,4 +50,4 @@ No function has 5% of the samples. At 9 µs per transmission and 5.6 µs per mes
 | a19ecb09, before these changes; one later run | 363 | 70.5% | 539 |
 
 That is 0.11 cores per cell for both, so the CPU time **did not fall**: it is below half of 0.24 only because four cells share the fixed part. The simulator serves 86.4% with
-both executables. The lower served share on real processes is not explained. It precedes these changes, as does the idle phones' cost.
+both executables. [replica-load.md](replica-load.md#the-gap-to-040) explains the lower served share and the idle phones' cost.

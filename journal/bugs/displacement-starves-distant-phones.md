@@ -7,5 +7,5 @@ After five minutes, about 280 phones were not enrolled, and logged `tls handshak
 **Probable cause**, from reading the code. Displaced phones returned at about 700 a second on each replica. Their handshakes and the closing connections used up the 4% of
 free descriptors. The listener then evicts handshakes that are older than 2 s, which those of the 1% of phones with a round trip above 1 s always are.
 
-**State.** Open. Outside a live match, phones now return a third as often, so the shortage should end with the fill. A listener that waits for a displacement instead of
-evicting a handshake would remove the cause. There is no test, because it needs hundreds of handshakes a second. A limit above the phone count avoids it.
+**State.** Open, but much less likely. A replica now keeps a quarter of its descriptors free outside a live match, and within one unless sharers and planned phones need them
+([replica-load.md](../replica-load.md#files)). A listener that waits for a displacement instead of evicting a handshake would remove the cause. There is no test, because it needs hundreds of handshakes a second.

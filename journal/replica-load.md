@@ -1,0 +1,90 @@
+# A replica's load with 100,000 phones
+
+## Problem
+
+With 100,000 real phones, the venue served 41% against 62% in the simulator ([time-account.md](time-account.md)). All replicas gave low renditions while a fifth of
+their machines was idle, and they were at their limit on open files. The goals were half the CPU time per cell, shedding in proportion, and slack in files.
+
+## Account
+
+Two reference cells on four cores, at `--scale 200`, from 15 to 45 s of the halftime, per cell and second. A cell accepts 3 requests a second.
+
+| | Messages | Packets | Packets per request | Floor |
+| --- | --- | --- | --- | --- |
+| Orders | 737 | 737 | 243 | One per round, if the radio could carry them |
+| Lease requests and answers, order results | 328 | 328 | 108 | 140: each sharer once in 5 s |
+| Progress and its acknowledgment | 294 | about 440 | 145 | 220 as datagrams, every 500 ms |
+| `Status`, of which 100 are periodic | 139 | about 280 | 92 | 40, for changes |
+| Decisions, grants, closes, reports | 45 | about 70 | 23 | The same |
+
+That is 1,850 packets against a floor of about 500. The planners' threads took 110 ms/s per cell and woke 1,000 times. Rounds were 40 ms of that, at 2 ms each. Raft, the API and
+heartbeats took 165 ms/s for both cells together, of which about half remains without any request.
+
+## Fewer orders
+
+One simulated cell each, of `reference` (seed 7001) and of `crowd` without links or highlights (seed 7002). One request is 0.3 points, so *useful bytes per frame* is the better measure of loss.
+The factor is the value of an XOR that needs a further sender.
+
+| Round, factor | `reference`: orders/s; served; useful; startup p50 | `crowd`: the same |
+| --- | --- | --- |
+| 50 ms, 0.95: the default | 1,046; 86.1%; 2,683; 0.13 s | 825; 68.0%; 1,932; 0.14 s |
+| 100 ms, 0.95 | 871; 86.1%; 0.17 s | 596; 68.8%; 0.20 s |
+| 200 ms, 0.95 | 705; 85.1%; 0.27 s | 499; 67.7%; 0.31 s |
+| 50 ms, 0.8 | 704; 85.9%; 2,673; 0.13 s | 651; 67.2%; 1,922; 0.15 s |
+| 50 ms, 0.7 | 555; 85.3%; 2,658; 0.15 s | 613; 66.7%; 1,885; 0.15 s |
+| 50 ms, 0.6 | 481; 84.3%; 2,623; 0.15 s | 593; 66.7%; 1,880; 0.15 s |
+| 100 ms, 0.8 | 574; 85.9%; 0.19 s | 477; 67.2%; 0.20 s |
+
+The rows with a lower factor also let an order have 48 transmissions instead of 24. In `reference`, they raised the busiest phone's upload by up to 100%.
+
+I had guessed that rounds four times as long would halve the orders. They remove a third, because nearly every triple has its own sender. **No setting halves the orders for free**: a longer round
+costs startup, and a lower factor costs served share. So the default is unchanged, and a planner moves along both axes only when its rounds are late:
+
+| Effort | Round | `reference`: orders/s; served; startup p50 | `crowd` |
+| --- | --- | --- | --- |
+| 1 | 50 ms | 1,046; 86.1%; 0.13 s | 825; 68.0%; 0.14 s |
+| 0.7 | 110 ms | 662; 85.6%; 0.22 s | 547; 67.5%; 0.26 s |
+| 0.4 | 150 ms | 483; 84.8%; 0.31 s | 445; 67.2%; 0.32 s |
+| 0, which searches only pairs | 150 ms | 337; 79.5%; 0.33 s | 410; 65.1%; 0.33 s |
+
+| Not built | Why |
+| --- | --- |
+| Orders on the radio | Every sharer would wake for every round: 14,000 wakeups a second in a cell instead of 1,000 |
+| Long rounds of delayed orders, with a short round inserted for each new request | It would keep the startup, but gains only the first three rows' third, and reports settle rounds in their order |
+| Progress as datagrams, dropped if a message on the connection has overtaken them | 8% of the packets. A single loss would make a request look silent for a second |
+| `sendmmsg` | It saves the system call, not the packet |
+
+## Shedding
+
+The old rule shed once a sixth of the rounds were 30 ms late, and added a fifth every 500 ms. On a machine that is 80% busy, that is the normal wait for a core, so it ended at no originals.
+The real harm of a late round is an idle bus, and that begins only when the delay exceeds the lead of the orders. A round is now planned as early as it is long, so the longest ones tolerate 150 ms.
+
+The shed share is proportional to the standing delay, as in CoDel: the lower median of two windows of 500 ms, from 0 at 100 ms to 1 at 200 ms. An integrating controller was rejected without a trial,
+because accepted requests keep the load for 20 s, in which it would reach its limit.
+
+## The gap to 0.4.0
+
+Two reference cells, with their 2,000 phones, on real processes. One run each, on a machine whose other cores were saturated.
+
+| | 4 cores: served; phones at halftime; idle phones | 2 cores: served; startup p50 |
+| --- | --- | --- |
+| 0.4.0 | 84.1%; 914 ms/s; 84 ms/s, 1,570 wakeups/s | 83.6%; 0.21 s |
+| d54ec849 | 84.4%; 1,062 ms/s; 222 ms/s, 5,650 wakeups/s | 72.6%; 0.24 s |
+| With long rounds and proportional shedding; the host was about half as fast | | 78.9%; 0.56 s |
+
+So the gap is real, but only where phones and replicas share saturated cores. The phones' whole increase is their idle cost: two more wakeups a second each. Those are the timer of 1 s that detects a
+suspension, for which tokio's timer wheel wakes twice. The extra load made rounds late, and the old rule shed originals. The timer now has 2 s.
+
+## Files
+
+45,000 running phones with two connections each are 18,000 on each of five replicas. A takeover needs the sharers and the requesters, and nothing from the others. Above three quarters of its limit, a standby
+therefore closes those others for 10 minutes. They return with a request, when they start to share, or when their planner's connection ends. By arithmetic, that leaves 15,300 connections with 70% sharers.
+A failed replica adds only its own 2,700 phones that do not share, over four replicas: 16,000. Its sharers are connected already, and open no further standby.
+
+| Option | Verdict |
+| --- | --- |
+| A standby only for requesters | Rejected. An idle sharer does not notice a power loss for 10 s or more, so the new planner would have no senders |
+| A standby channel of datagrams, without a file | Not built. It would halve the files, but grants and blocked UDP need a connection |
+| A new standby for every phone after a failure | Rejected: 22,500 files. A phone connects to a further replica only when all of its own are unreachable |
+
+A standby with under half of its planner's phones waited 2 s before a takeover. It now also compares the sharers, or a mass opt-out would have caused that wait.
