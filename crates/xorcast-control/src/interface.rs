@@ -143,6 +143,17 @@ pub enum ReplicaInput {
         phone: PhoneId,
         session: SessionId,
     },
+    /// The phone's `Status` has named another cell or planner.
+    PhoneLocated {
+        phone: PhoneId,
+        session: SessionId,
+        cell: CellId,
+        planner: Option<ReplicaIndex>,
+    },
+    /// The planner sends `phone` its new assignment. Each is an input, because a batch of them would delay heartbeats.
+    AssignmentDue {
+        phone: PhoneId,
+    },
     /// Precedes `Disconnected` if the phone has not closed the connection itself, and may not know of its end.
     ConnectionLost {
         phone: PhoneId,

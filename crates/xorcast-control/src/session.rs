@@ -2,7 +2,7 @@
 
 use xorcast_proto::{
     CellId, FillReport, Holding, MAX_CLIP_ID_BYTES, MAX_OFFERS_PER_STATUS, MAX_REQUEST_REPORTS, MAX_SOURCE_PIECES,
-    PhoneId, PhoneMessage, VenueParameters,
+    PhoneId, PhoneMessage, PhoneStatus, ReplicaIndex, VenueParameters,
 };
 
 use crate::{CellInput, MAX_CLIP_COUNT, Output, ReplicaInput, SessionId};
@@ -31,13 +31,15 @@ pub struct Session {
     cell_count: u32,
     /// The cell of the last `Status`.
     cell: Option<CellId>,
+    /// The planner of the last `Status`.
+    planner: Option<ReplicaIndex>,
 }
 
 impl Session {
     /// Starts the session of an authenticated phone.
     pub fn open(parameters: &VenueParameters, phone: PhoneId, id: SessionId, outputs: &mut Vec<Output>) -> Self {
         outputs.push(Output::Replica(ReplicaInput::Connected { phone, session: id }));
-        Self { phone, id, cell_count: parameters.cell_count, cell: None }
+        Self { phone, id, cell_count: parameters.cell_count, cell: None, planner: None }
     }
 
     pub fn get_phone(&self) -> PhoneId {
@@ -48,9 +50,18 @@ impl Session {
         self.cell
     }
 
+    pub fn get_planner(&self) -> Option<ReplicaIndex> {
+        self.planner
+    }
+
     pub fn handle_message(&mut self, message: PhoneMessage, outputs: &mut Vec<Output>) -> Result<(), SessionError> {
         self.validate_message(&message)?;
         let (phone, session) = (self.phone, self.id);
+        if let PhoneMessage::Status(PhoneStatus { cell, planner, .. }) = message
+            && (std::mem::replace(&mut self.planner, planner) != planner || self.cell != Some(cell))
+        {
+            outputs.push(Output::Replica(ReplicaInput::PhoneLocated { phone, session, cell, planner }));
+        }
         let cell =
             match &message {
                 PhoneMessage::Enrol { .. }

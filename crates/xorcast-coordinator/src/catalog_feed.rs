@@ -16,19 +16,24 @@ use crate::venue::SharedVenue;
 const BATCH_INTERVAL: Duration = Duration::from_millis(25);
 /// Replaces it while the replica is overloaded.
 const OVERLOADED_BATCH_INTERVAL: Duration = Duration::from_millis(125);
-/// Each notified phone asks one replica for about 1 kB. A pass over many phones has this many batches: 4 s.
+/// Each notified phone gets about 1 kB. A pass over many phones has this many batches: 4 s.
 const BATCH_COUNT: usize = 160;
 const MIN_BATCH_SIZE: usize = 100;
+/// Covers the delay of an allocation, and the pass that announces it.
+const MAX_DEFERRAL: Duration = Duration::from_secs(6);
 
 pub struct CatalogFeed {
-    snapshot: RwLock<CatalogSnapshot>,
+    snapshot: RwLock<Arc<CatalogSnapshot>>,
     /// Held while a snapshot is built, so that concurrent queries share it.
     update_lock: tokio::sync::Mutex<()>,
 }
 
 impl CatalogFeed {
     pub fn new(venue: &SharedVenue) -> Self {
-        Self { snapshot: RwLock::new(venue.read_state().build_catalog_snapshot()), update_lock: Default::default() }
+        Self {
+            snapshot: RwLock::new(venue.read_state().build_catalog_snapshot().into()),
+            update_lock: Default::default(),
+        }
     }
 
     pub fn build_summary_message(&self) -> CoordinatorMessage {
@@ -79,24 +84,64 @@ impl CatalogFeed {
             let venue = venue.clone();
             let snapshot =
                 tokio::task::spawn_blocking(move || venue.read_state().build_catalog_snapshot()).await.ok()?;
-            *self.snapshot.write() = snapshot;
+            *self.snapshot.write() = snapshot.into();
         }
         Some(self.snapshot.read().summary.revision)
     }
 
     /// A pass over the phones ends before the next starts, so frequent changes starve none.
-    pub async fn announce_changes(&self, Context { venue, phones, replica_view, .. }: &Context) {
-        let (mut revisions, mut announced_revision) = (venue.listing_revision.subscribe(), None);
-        while revisions.wait_for(|&revision| Some(revision) != announced_revision).await.is_ok() {
-            tokio::time::sleep(BATCH_INTERVAL).await;
-            announced_revision = self.update_snapshot(venue).await;
-            let (message, mut senders) = (self.build_summary_message(), Vec::new());
-            phones.visit_connections(|connection| senders.push(connection.sender.clone()));
-            for batch in senders.chunks((senders.len() / BATCH_COUNT).max(MIN_BATCH_SIZE)) {
-                batch.iter().for_each(|sender| _ = sender.send(&message));
-                let is_overloaded = replica_view.borrow().is_overloaded;
-                tokio::time::sleep(if is_overloaded { OVERLOADED_BATCH_INTERVAL } else { BATCH_INTERVAL }).await;
+    ///
+    /// During a match, only a phone's planner tells it. A new clip then shares the packet of the next assignment.
+    pub async fn announce_changes(&self, context: &Context) {
+        let (mut revisions, mut announced) = (context.venue.listing_revision.subscribe(), self.snapshot.read().clone());
+        let mut deferred_senders = Vec::new();
+        loop {
+            let wait_for_change =
+                async { revisions.wait_for(|&revision| revision != announced.summary.revision).await.is_ok() };
+            tokio::select! {
+                true = wait_for_change => {}
+                () = tokio::time::sleep(MAX_DEFERRAL), if !deferred_senders.is_empty() => {
+                    flush_senders(context, &std::mem::take(&mut deferred_senders)).await;
+                    continue;
+                }
+                else => return,
             }
+            tokio::time::sleep(BATCH_INTERVAL).await;
+            self.update_snapshot(&context.venue).await;
+            let previous = std::mem::replace(&mut announced, self.snapshot.read().clone());
+            let is_deferrable = deferred_senders.is_empty()
+                && context.venue.read_state().is_top_up_imminent()
+                && announced.extends_snapshot(&previous);
+            // The phone stays connected only for its accepted requests, as in `send_response`.
+            let message = match context.venue.read_state().get_unconfirmed_restore_time() {
+                Some(_) => CatalogMessage::Summary(announced.summary),
+                None => announced.build_change_message(&previous),
+            };
+            let (message, mut recipients, mut senders) =
+                (CoordinatorMessage::Catalog(Box::new(message)), Vec::new(), Vec::new());
+            context.phones.visit_connections(|connection| {
+                let mut session = connection.state.lock();
+                let planner =
+                    session.router.get_planner().filter(|_| announced.summary.is_live && previous.summary.is_live);
+                session.has_missed_listing = planner.is_some_and(|planner| planner != context.peers.own_index);
+                recipients
+                    .extend((!session.has_missed_listing).then(|| (connection.sender.clone(), planner.is_some())));
+            });
+            deferred_senders.clear();
+            for (sender, is_planned) in recipients {
+                sender.defer_message(&message);
+                if is_deferrable && is_planned { &mut deferred_senders } else { &mut senders }.push(sender);
+                tokio::task::coop::consume_budget().await;
+            }
+            flush_senders(context, &senders).await;
         }
+    }
+}
+
+async fn flush_senders(context: &Context, senders: &[MessageSender]) {
+    for batch in senders.chunks((senders.len() / BATCH_COUNT).max(MIN_BATCH_SIZE)) {
+        batch.iter().for_each(|sender| _ = sender.flush());
+        let is_overloaded = context.replica_view.borrow().is_overloaded;
+        tokio::time::sleep(if is_overloaded { OVERLOADED_BATCH_INTERVAL } else { BATCH_INTERVAL }).await;
     }
 }

@@ -856,3 +856,30 @@ fn lagging_replica_undoes_no_retirement() {
     model.complete_fill();
     assert_eq!((model.announced_retired, model.stored), (model.retired, model.assigned));
 }
+
+#[test]
+fn unrequested_assignment_is_answered_with_the_missing_pieces_unless_it_is_for_another_quota() {
+    for (quota_bytes, is_applied) in [(AMPLE_QUOTA_BYTES, true), (AMPLE_QUOTA_BYTES - 1, false)] {
+        let mut model = Model::new(&[(0, 20)], 1.0);
+        model.complete_fill();
+        model.set_radio_link(true);
+        (model.assigned, model.revision, model.is_live) = (build_lengths(&[(0, 20), (3, 5)]), 2, true);
+        let (mut assignment, mut outputs) = (Box::new(model.build_assignment(0)), Vec::new());
+        assignment.omit_old_entries();
+        let (planner, content) = (ReplicaIndex(1), ContentId(3));
+        model.placement.handle_message(
+            model.now,
+            planner,
+            CoordinatorMessage::AssignmentChanged { assignment, quota_bytes, is_poll: true },
+        );
+        model.placement.poll_outputs(model.now + Duration::from_secs(2), &mut outputs);
+        let has_sent = |is_match: &dyn Fn(&PhoneMessage) -> bool| {
+            outputs.iter().any(|output| matches!(output, PlacementOutput::Send { replica, message } if *replica == planner && is_match(message)))
+        };
+        let mut pieces = list_prefix(content, 5);
+        pieces.sort_unstable();
+        let answer = PhoneMessage::Fill(FillReport::Missing { content, pieces });
+        assert_eq!(has_sent(&|message| *message == answer), is_applied);
+        assert_eq!(has_sent(&|message| matches!(message, PhoneMessage::RefreshAssignment { .. })), !is_applied);
+    }
+}

@@ -418,6 +418,18 @@ pub enum CoordinatorMessage {
         #[cbor(n(1), with = "minicbor::bytes")]
         digest: Option<crate::Hash>,
     },
+    /// Replaces the planner's `AllocationChanged` during a match. It has what a `RefreshAssignment` with `quota_bytes`
+    /// would get. A phone that would not send that, or that awaits another answer, treats it as `AllocationChanged`.
+    #[n(52)]
+    AssignmentChanged {
+        #[n(0)]
+        assignment: Box<Assignment>,
+        #[n(1)]
+        quota_bytes: u64,
+        /// It also polls the new versions. A busy cell's does not, because a polled phone withdraws pieces to make room.
+        #[n(2)]
+        is_poll: bool,
+    },
     #[n(70)]
     Rehearse(#[n(0)] Box<crate::RehearsalInvitation>),
 }
@@ -597,6 +609,9 @@ pub struct PhoneStatus {
     /// The Wi-Fi channel. `None` if the phone is on none, or cannot tell.
     #[n(7)]
     pub channel: Option<crate::ChannelId>,
+    /// The phone's planner, if it is connected. During a match, only that replica announces changes to the phone.
+    #[n(8)]
+    pub planner: Option<crate::ReplicaIndex>,
 }
 
 /// A completed clip of which the phone can send every piece with an index below `piece_count`.

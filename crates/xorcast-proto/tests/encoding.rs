@@ -94,6 +94,7 @@ fn delivery_messages_match_their_vectors() {
         downlink_bytes_per_second: None,
         round_trip_ms: None,
         channel: None,
+        planner: None,
         cell: CELL,
         has_radio: true,
         is_sharing: false,

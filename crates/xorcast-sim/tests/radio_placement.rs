@@ -351,3 +351,12 @@ fn first_half_demand_replaces_pieces_for_a_clip_that_the_forecast_has_missed() {
     let (forecast_share, learned_share) = rayon::join(|| measure_cached_share(0.0), || measure_cached_share(20.0));
     assert!(learned_share.is_finite() && learned_share > 3.0 * forecast_share, "{forecast_share}, {learned_share}");
 }
+
+#[test]
+fn highlight_needs_no_request_for_an_assignment_and_no_signature_from_the_origin() {
+    let results = run_workload(build_highlight_workload(), Scheme::Coded, DEFAULT_SCALE);
+    results.assert_full_caches(0..120);
+    let statistics = &results.report.statistics;
+    assert_eq!(results.get_statistic("message_counts", "assignment_changed"), 120);
+    assert!(statistics["message_counts"]["refresh_assignment"].is_null() && statistics["origin_fill_bytes"] == 0);
+}

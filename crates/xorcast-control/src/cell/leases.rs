@@ -44,6 +44,8 @@ struct Lease {
     round_trip: Duration,
     /// The phone gets no orders from then until it answers.
     answer_due_at: Option<Timestamp>,
+    /// The phone is among those whose leases the cell renews.
+    is_selected: bool,
     /// The current poll waits for this renewal.
     is_awaited: bool,
     has_placement_budget: bool,
@@ -74,7 +76,8 @@ struct Poll {
 pub(super) struct Leases {
     /// One for each phone whose last `Status` consents.
     leases: FxHashMap<PhoneId, Lease>,
-    is_renewing: bool,
+    /// The number of leases that the cell renews. It only rises until the renewals stop.
+    selection_limit: usize,
     poll: Option<Poll>,
     /// An order requests a renewal if the last one is this old.
     check_interval: Duration,
@@ -86,7 +89,7 @@ impl Leases {
     pub(super) fn new() -> Self {
         Self {
             leases: FxHashMap::default(),
-            is_renewing: true,
+            selection_limit: usize::MAX,
             poll: None,
             check_interval: LEASE_DURATION,
             path: PathMonitor::default(),
@@ -97,6 +100,7 @@ impl Leases {
         if !is_sharing {
             return self.remove_phone(phone);
         }
+        let is_selected = self.leases.len() < self.selection_limit;
         self.leases.entry(phone).or_insert(Lease {
             expires_at: now,
             ended_at: Timestamp(0),
@@ -104,6 +108,7 @@ impl Leases {
             unanswered_count: 0,
             round_trip: Duration::ZERO,
             answer_due_at: None,
+            is_selected,
             is_awaited: false,
             has_placement_budget: true,
         });
@@ -139,7 +144,9 @@ impl Leases {
     }
 
     pub(super) fn permits_placement(&self, now: Timestamp, phone: PhoneId) -> bool {
-        self.leases.get(&phone).is_some_and(|lease| lease.has_placement_budget && now < lease.expires_at)
+        self.leases
+            .get(&phone)
+            .is_some_and(|lease| lease.is_selected && lease.has_placement_budget && now < lease.expires_at)
     }
 
     pub(super) fn set_placement_budget(&mut self, phone: PhoneId, has_placement_budget: bool) {
@@ -184,21 +191,36 @@ impl Leases {
         })
     }
 
-    /// Starts the renewals, with a poll if too many leases have ended since they stopped. Idempotent.
-    pub(super) fn start_renewals(&mut self, context: &mut Context) {
-        if std::mem::replace(&mut self.is_renewing, true) {
-            return;
+    pub(super) fn can_extend_renewals(&self) -> bool {
+        self.selection_limit < usize::MAX && self.leases.values().any(|lease| !lease.is_selected)
+    }
+
+    pub(super) fn extend_renewals(&mut self, context: &mut Context, factor: f64) {
+        self.start_renewals(context, (self.selection_limit.max(1) as f64 * factor).ceil() as usize);
+    }
+
+    /// Renews the leases of `selection_limit` random phones, with a poll if too many of them have ended. Idempotent.
+    pub(super) fn start_renewals(&mut self, context: &mut Context, selection_limit: usize) {
+        let added_count @ 1.. = selection_limit.saturating_sub(self.selection_limit) else { return };
+        self.selection_limit = selection_limit;
+        let mut unselected = Vec::from_iter(self.leases.values_mut().filter(|lease| !lease.is_selected));
+        if unselected.len() > added_count {
+            context.shared.random.shuffle(&mut unselected);
+            unselected.sort_by_key(|lease| lease.is_silent());
         }
+        unselected.into_iter().take(added_count).for_each(|lease| lease.is_selected = true);
         let (now, round_trip) = (context.now, context.shared.config.parameters.control_rtt());
         let mut awaited_count = 0;
         for lease in self.leases.values_mut() {
-            lease.is_awaited = lease.expires_at <= now + round_trip + RETRY_DELAY && !lease.is_silent();
+            lease.is_awaited =
+                lease.is_selected && lease.expires_at <= now + round_trip + RETRY_DELAY && !lease.is_silent();
             if lease.is_awaited {
                 lease.next_request_at = now;
                 awaited_count += 1;
             }
         }
-        let dispensable_count = ((1.0 - REQUIRED_LEASE_SHARE) * self.count_responsive_phones() as f64) as usize;
+        let selected_count = self.leases.values().filter(|lease| lease.is_selected && !lease.is_silent()).count();
+        let dispensable_count = ((1.0 - REQUIRED_LEASE_SHARE) * selected_count as f64) as usize;
         self.poll = (awaited_count > dispensable_count).then(|| Poll {
             answers: WarmUp::new(now, round_trip, awaited_count),
             missing_count: awaited_count - dispensable_count,
@@ -218,7 +240,10 @@ impl Leases {
     }
 
     pub(super) fn stop_renewals(&mut self) {
-        (self.is_renewing, self.poll) = (false, None);
+        self.poll = None;
+        if std::mem::take(&mut self.selection_limit) > 0 {
+            self.leases.values_mut().for_each(|lease| lease.is_selected = false);
+        }
     }
 
     pub(super) fn send_requests(&mut self, context: &mut Context) {
@@ -230,7 +255,10 @@ impl Leases {
         }
         self.check_interval = Duration::from_secs(self.count_responsive_phones() as u64) / CHECKS_PER_SECOND;
         let is_due = |lease: &Lease| {
-            lease.next_request_at <= now && !lease.is_silent() && !(is_delayed && lease.unanswered_count > 0)
+            lease.is_selected
+                && lease.next_request_at <= now
+                && !lease.is_silent()
+                && !(is_delayed && lease.unanswered_count > 0)
         };
         for (&phone, lease) in self.leases.iter_mut().filter(|(_, lease)| is_due(lease)) {
             let is_retry = lease.unanswered_count > 0;

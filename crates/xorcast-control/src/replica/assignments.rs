@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use xorcast_proto::{
-    Assignment, CellId, CoordinatorMessage, EnrolmentOptions, FillGrant, ListingRevision, PhoneId, Role, Timestamp,
+    Assignment, CellId, CoordinatorMessage, EnrolmentOptions, FillGrant, ListingRevision, PhoneId, ReplicaIndex, Role,
+    Timestamp,
 };
 
+use super::detector::FailureDetector;
 use super::notification_pass::NotificationPass;
-use crate::{ControlConfig, Output, SessionId, VenueState};
+use crate::{ControlConfig, Output, ReplicaInput, SessionId, VenueState};
 
 /// Limit on [`AssignmentService::short_assignments`], each of which has 8 bytes per clip version.
 const MAX_SHORT_ASSIGNMENTS: usize = 2048;
@@ -31,8 +33,17 @@ impl Enrolment {
 }
 
 #[derive(Default)]
+pub(super) struct PhoneSession {
+    pub(super) id: SessionId,
+    pub(super) cell: Option<CellId>,
+    planner: Option<ReplicaIndex>,
+    /// This replica has left an announcement to `planner`.
+    has_missed_announcement: bool,
+}
+
+#[derive(Default)]
 pub(super) struct AssignmentService {
-    pub(super) sessions: FxHashMap<PhoneId, SessionId>,
+    pub(super) sessions: FxHashMap<PhoneId, PhoneSession>,
     pass: NotificationPass,
     /// Committed enrolments that the local state has not applied yet.
     unapplied_enrolments: BTreeMap<PhoneId, Enrolment>,
@@ -51,12 +62,31 @@ impl AssignmentService {
         outputs: &mut Vec<Output>,
     ) {
         let current = self.sessions.entry(phone).or_default();
-        *current = session.max(*current);
+        if current.id < session {
+            *current = PhoneSession { id: session, ..PhoneSession::default() };
+        }
         outputs.push(build_notification(phone, state.get_allocation_revision()));
     }
 
+    pub(super) fn is_current_session(&self, phone: PhoneId, session: SessionId) -> bool {
+        self.sessions.get(&phone).is_some_and(|current| current.id == session)
+    }
+
+    /// Returns the announcement that the phone may have lost with its former planner.
+    pub(super) fn locate_phone(
+        &mut self,
+        state: &VenueState,
+        (phone, session): (PhoneId, SessionId),
+        (cell, planner): (CellId, Option<ReplicaIndex>),
+    ) -> Option<Output> {
+        let current = self.sessions.get_mut(&phone).filter(|current| current.id == session)?;
+        (current.cell, current.planner) = (Some(cell), planner);
+        std::mem::take(&mut current.has_missed_announcement)
+            .then(|| build_notification(phone, state.get_allocation_revision()))
+    }
+
     pub(super) fn remove_session(&mut self, phone: PhoneId, session: SessionId) {
-        if self.sessions.get(&phone) == Some(&session) {
+        if self.is_current_session(phone, session) {
             self.sessions.remove(&phone);
             self.unapplied_enrolments.remove(&phone);
         }
@@ -91,11 +121,16 @@ impl AssignmentService {
         config: &ControlConfig,
         state: &VenueState,
         phone: PhoneId,
-        Enrolment { ticket_cell, quota_bytes, options }: Enrolment,
+        Enrolment { options, .. }: Enrolment,
     ) -> Option<Output> {
-        if !state.is_match_in_progress() {
-            return Some(build_answer(now, config, state, phone, options, state.get_assignment(phone)?));
-        }
+        let assignment = match state.is_match_in_progress() {
+            true => self.build_short_assignment(state, phone)?,
+            false => state.get_assignment(phone)?,
+        };
+        Some(build_answer(now, config, state, phone, options, assignment))
+    }
+
+    fn build_short_assignment(&mut self, state: &VenueState, phone: PhoneId) -> Option<Assignment> {
         let revisions = Some((state.get_allocation_revision(), state.get_listing_revision()));
         if std::mem::replace(&mut self.short_assignment_revisions, revisions) != revisions
             || self.short_assignments.len() == MAX_SHORT_ASSIGNMENTS
@@ -103,6 +138,7 @@ impl AssignmentService {
             self.short_assignments.clear();
         }
         let (role, report_sequence) = state.get_enrolment(phone)?;
+        let (ticket_cell, quota_bytes) = state.get_ticket_and_quota(phone)?;
         let assignment =
             match self.short_assignments.entry((state.find_allocation_index(ticket_cell), role, quota_bytes)) {
                 Entry::Occupied(entry) => entry.into_mut(),
@@ -112,13 +148,51 @@ impl AssignmentService {
                     entry.insert(assignment)
                 }
             };
-        Some(build_answer(now, config, state, phone, options, Assignment { report_sequence, ..assignment.clone() }))
+        Some(Assignment { report_sequence, ..assignment.clone() })
     }
 
-    pub(super) fn notify_phones(&mut self, state: &VenueState, is_overloaded: bool, outputs: &mut Vec<Output>) {
+    /// During a match, only a phone's planner notifies it.
+    pub(super) fn notify_phones(
+        &mut self,
+        replica: ReplicaIndex,
+        state: &VenueState,
+        is_overloaded: bool,
+        outputs: &mut Vec<Output>,
+    ) {
         let revision = state.get_allocation_revision();
-        let batch = self.pass.take_batch(revision, &self.sessions, is_overloaded);
-        outputs.extend(batch.map(|phone| build_notification(phone, revision)));
+        for phone in Vec::from_iter(self.pass.take_batch(revision, &self.sessions, is_overloaded)) {
+            let Some(session) = self.sessions.get_mut(&phone) else { continue };
+            let planner = session.planner.filter(|_| state.is_match_in_progress());
+            session.has_missed_announcement = planner.is_some_and(|planner| planner != replica);
+            match planner {
+                None => outputs.push(build_notification(phone, revision)),
+                Some(_) if session.has_missed_announcement => {}
+                Some(_) => outputs.push(Output::Replica(ReplicaInput::AssignmentDue { phone })),
+            }
+        }
+    }
+
+    /// Returns the phone's assignment, which saves it the request, or else only the revision.
+    pub(super) fn build_change(
+        &mut self,
+        now: Timestamp,
+        config: &ControlConfig,
+        state: &VenueState,
+        phone: PhoneId,
+        detector: &FailureDetector,
+    ) -> Output {
+        let planner = self.sessions.get(&phone).and_then(|session| detector.planners.get(&session.cell?));
+        let is_poll = planner.is_some_and(|planner| !planner.has_open_requests);
+        let quota_bytes =
+            state.get_ticket_and_quota(phone).filter(|_| detector.is_available && state.is_match_in_progress());
+        let change = quota_bytes.and_then(|(_, quota_bytes)| {
+            let assignment = add_fill_grant(now, config, state, phone, self.build_short_assignment(state, phone)?);
+            Some(Output::Phone {
+                phone,
+                message: CoordinatorMessage::AssignmentChanged { assignment, quota_bytes, is_poll },
+            })
+        });
+        change.unwrap_or_else(|| build_notification(phone, state.get_allocation_revision()))
     }
 }
 
@@ -144,9 +218,20 @@ fn build_answer(
     state: &VenueState,
     phone: PhoneId,
     options: EnrolmentOptions,
-    mut assignment: Assignment,
+    assignment: Assignment,
 ) -> Output {
-    assignment.enrolment_serial = options.serial;
+    let assignment =
+        add_fill_grant(now, config, state, phone, Assignment { enrolment_serial: options.serial, ..assignment });
+    Output::Phone { phone, message: CoordinatorMessage::Assignment(assignment) }
+}
+
+fn add_fill_grant(
+    now: Timestamp,
+    config: &ControlConfig,
+    state: &VenueState,
+    phone: PhoneId,
+    mut assignment: Assignment,
+) -> Box<Assignment> {
     if state.is_match_in_progress() {
         // The factor covers hashes, headers and downloads that are interrupted and repeated.
         let byte_count =
@@ -154,5 +239,5 @@ fn build_answer(
         let grant = FillGrant { phone, byte_count, expires_at: now + FILL_GRANT_LIFETIME };
         assignment.fill_grant = Some(config.signing_key.sign(grant));
     }
-    Output::Phone { phone, message: CoordinatorMessage::Assignment(Box::new(assignment)) }
+    Box::new(assignment)
 }

@@ -107,8 +107,14 @@ impl Replica {
                 self.assignments.add_session(state, phone, session, outputs);
                 outputs.extend(self.retirements.build_notification(phone));
             }
+            ReplicaInput::PhoneLocated { phone, session, cell, planner } => {
+                outputs.extend(self.assignments.locate_phone(state, (phone, session), (cell, planner)));
+            }
+            ReplicaInput::AssignmentDue { phone } => {
+                outputs.push(self.assignments.build_change(now, &self.config, state, phone, &self.detector));
+            }
             ReplicaInput::ConnectionLost { phone, session } => {
-                if self.assignments.sessions.get(&phone) == Some(&session) {
+                if self.assignments.is_current_session(phone, session) {
                     self.detector.lost_connections.unreported_phones.insert(phone);
                 }
             }
@@ -155,7 +161,7 @@ impl Replica {
         }
         self.assignments.handle_tick(now, &self.config, state, outputs);
         let is_overloaded = self.is_overloaded(now);
-        self.assignments.notify_phones(state, is_overloaded, outputs);
+        self.assignments.notify_phones(self.config.replica, state, is_overloaded, outputs);
         let eviction_queries = std::mem::take(&mut self.eviction_queries).into_iter();
         // An outdated state can lack a request that has been admitted or reopened.
         if self.detector.is_available && self.detector.has_majority(now) {

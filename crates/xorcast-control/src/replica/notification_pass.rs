@@ -3,7 +3,7 @@
 use rustc_hash::FxHashMap;
 use xorcast_proto::PhoneId;
 
-use crate::SessionId;
+use super::assignments::PhoneSession;
 
 /// Each notified phone can send a request. A pass over many phones takes this many heartbeats: 4 s.
 const PASS_TICK_COUNT: usize = 80;
@@ -15,6 +15,7 @@ const OVERLOAD_SLOWDOWN: usize = 5;
 pub(super) struct NotificationPass {
     announced_revision: u64,
     /// In descending order. All replicas notify in the same order, so their number does not multiply the rate.
+    /// A cell's phones are adjacent, so that all of them join the first pass of a broadcast.
     unnotified_phones: Vec<PhoneId>,
 }
 
@@ -23,13 +24,13 @@ impl NotificationPass {
     pub(super) fn take_batch(
         &mut self,
         revision: u64,
-        sessions: &FxHashMap<PhoneId, SessionId>,
+        sessions: &FxHashMap<PhoneId, PhoneSession>,
         is_overloaded: bool,
     ) -> impl Iterator<Item = PhoneId> {
         // A pass ends before the next starts, so frequent changes starve no phone.
         if self.unnotified_phones.is_empty() && std::mem::replace(&mut self.announced_revision, revision) != revision {
             self.unnotified_phones.extend(sessions.keys());
-            self.unnotified_phones.sort_unstable_by_key(|&phone| std::cmp::Reverse(phone));
+            self.unnotified_phones.sort_by_cached_key(|phone| std::cmp::Reverse((sessions[phone].cell, *phone)));
         }
         let count = (sessions.len() / PASS_TICK_COUNT).max(MIN_NOTIFICATIONS_PER_TICK);
         let count = if is_overloaded { count / OVERLOAD_SLOWDOWN } else { count };

@@ -15,6 +15,9 @@ use crate::ClipVersion;
 /// A response ends with the bucket that reaches this size, so that it does not delay the phone's orders.
 const MAX_RESPONSE_BYTES: usize = 64 << 10;
 
+/// Limit on the buckets that phones get without a request.
+const MAX_CHANGE_BYTES: usize = 8 << 10;
+
 /// Answers phones without reading the replicated state again.
 #[derive(Debug, Default)]
 pub struct CatalogSnapshot {
@@ -27,6 +30,23 @@ pub struct CatalogSnapshot {
 }
 
 impl CatalogSnapshot {
+    /// Returns the message that updates a copy of `previous`: the changed buckets if they are small, or else the summary.
+    pub fn build_change_message(&self, previous: &Self) -> CatalogMessage {
+        let buckets = Vec::from_iter(self.listing.list_other_buckets(previous.listing.get_bucket_digests()));
+        match buckets.iter().map(|(_, bucket)| bucket.len()).sum() {
+            1..=MAX_CHANGE_BYTES => CatalogMessage::Buckets { summary: self.summary, buckets },
+            _ => CatalogMessage::Summary(self.summary),
+        }
+    }
+
+    /// Returns whether the catalog has more clips than in `previous`, and has lost none.
+    pub fn extends_snapshot(&self, previous: &Self) -> bool {
+        let mut previous_clips = previous.listing.list_clips_of_other_buckets(&self.listing);
+        self.summary.digest != previous.summary.digest
+            && self.summary.is_live == previous.summary.is_live
+            && previous_clips.all(|clip| self.listing.find_clip(&clip.clip_id) == Some(clip))
+    }
+
     pub fn answer_request(&self, request: &CatalogRequest) -> CatalogMessage {
         match *request {
             CatalogRequest::Buckets(ref digests) => {
@@ -53,6 +73,11 @@ impl VenueState {
     /// Changes whenever [`Self::build_catalog_snapshot`] can.
     pub fn get_listing_revision(&self) -> ListingRevision {
         ListingRevision { next_content: self.catalog.next_content, write_revision: self.get_write_revision() }
+    }
+
+    /// Returns whether the planners are about to send every phone of a live match a new assignment.
+    pub fn is_top_up_imminent(&self) -> bool {
+        self.phase == crate::Phase::Live && !self.is_allocation_current() && !self.is_allocation_deferred()
     }
 
     pub fn build_catalog_snapshot(&self) -> CatalogSnapshot {

@@ -138,6 +138,10 @@ impl VenueState {
         })
     }
 
+    pub(crate) fn get_ticket_and_quota(&self, phone: PhoneId) -> Option<(CellId, u64)> {
+        self.phones.entries.get(&phone).map(|entry| (entry.ticket_cell, entry.quota_bytes))
+    }
+
     /// Returns the role of `phone`, and the sequence of its last recorded report.
     pub(crate) fn get_enrolment(&self, phone: PhoneId) -> Option<(Role, u64)> {
         self.phones.entries.get(&phone).map(|entry| (entry.role, entry.report_sequence))

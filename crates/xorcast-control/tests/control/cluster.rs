@@ -306,17 +306,21 @@ impl Cluster {
     }
 
     pub fn send_status(&mut self, phone: usize, replica: usize) {
-        let status = PhoneStatus {
+        self.send_message(phone, replica, PhoneMessage::Status(self.create_status(phone)));
+    }
+
+    pub fn create_status(&self, phone: usize) -> PhoneStatus {
+        PhoneStatus {
             downlink_bytes_per_second: None,
             round_trip_ms: None,
             channel: None,
+            planner: None,
             decode_mb_s: 300,
             cell: self.phones[phone].cell,
             has_radio: true,
             is_sharing: self.phones[phone].is_sharing,
             offers: self.phones[phone].offers.clone(),
-        };
-        self.send_message(phone, replica, PhoneMessage::Status(status));
+        }
     }
 }
 

@@ -427,3 +427,34 @@ fn retirement_notice_omits_a_version_until_its_requests_end() {
     cluster.advance_ms(2000);
     assert_eq!((cluster.state.count_open_requests(), list_notified_contents(&cluster)), (1, vec![19, 20]));
 }
+
+#[test]
+fn only_the_planner_announces_a_top_up_until_the_phone_loses_it() {
+    let mut cluster = Cluster::start();
+    cluster.state.apply(&Command::SetPhase(Phase::Live));
+    let name_planner = |cluster: &mut Cluster, replica, planner| {
+        let status = PhoneStatus { planner, ..cluster.create_status(0) };
+        cluster.send_message(0, replica, PhoneMessage::Status(status));
+    };
+    let take_announcements = |cluster: &mut Cluster, phone: usize| {
+        let select_announcement = |message| match message {
+            CoordinatorMessage::AllocationChanged { revision } => Some((revision, 0)),
+            CoordinatorMessage::AssignmentChanged { assignment, .. } => {
+                Some((assignment.revision, assignment.entries.len()))
+            }
+            _ => None,
+        };
+        Vec::from_iter(cluster.phones[phone].inbox.drain(..).filter_map(select_announcement))
+    };
+    cluster.advance_ms(3000);
+    cluster.phones.iter_mut().for_each(|phone| phone.inbox.clear());
+    (0..3).for_each(|replica| name_planner(&mut cluster, replica, Some(ReplicaIndex(0))));
+    cluster.state.apply(&Command::Publish(vec![create_publication("new", 100, Some(5.0))]));
+    cluster.advance_ms(3000);
+    let revision = cluster.state.get_allocation_revision();
+    assert_eq!(take_announcements(&mut cluster, 0), [(revision, 1)]);
+    assert_eq!(take_announcements(&mut cluster, 1), [(revision, 0); 3]);
+    name_planner(&mut cluster, 1, None);
+    cluster.advance_ms(100);
+    assert_eq!(take_announcements(&mut cluster, 0), [(revision, 0)]);
+}

@@ -131,6 +131,7 @@ impl Phone {
         PhoneStatus {
             cell,
             has_radio,
+            planner: self.link.get_planner().filter(|_| self.is_planner_connected()),
             is_sharing: self.is_sharing(),
             decode_mb_s: self.decode_rate.get_mb_s(),
             offers: self.retained.list_offers(),

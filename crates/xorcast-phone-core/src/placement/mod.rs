@@ -129,6 +129,8 @@ pub struct Placement {
     /// With whether it is confirmed.
     recorded_report: Option<(PhoneMessage, bool)>,
     enrol_at: Option<Timestamp>,
+    /// Only announcements of later revisions have scheduled `enrol_at`.
+    is_enrolment_dispensable: bool,
     /// An assignment takes effect between downloads.
     next_assignment: Option<Box<Assignment>>,
     retired: RetiredContents,
@@ -186,6 +188,7 @@ impl Placement {
             was_offline: false,
             recorded_report: None,
             enrol_at: Some(Timestamp(0)),
+            is_enrolment_dispensable: false,
             next_assignment: None,
             retired: RetiredContents::default(),
             is_retirement_pending: false,
@@ -209,12 +212,13 @@ impl Placement {
     /// Returns whether `message` belongs to [`Self::handle_message`].
     pub fn is_placement_message(message: &CoordinatorMessage) -> bool {
         use CoordinatorMessage::{
-            AllocationChanged, Assignment, ContentsRetired, EvictionPermitted, Fill, PlacementRecorded,
-            PlacementRejected, WithdrawalRecorded,
+            AllocationChanged, Assignment, AssignmentChanged, ContentsRetired, EvictionPermitted, Fill,
+            PlacementRecorded, PlacementRejected, WithdrawalRecorded,
         };
         matches!(
             message,
             Assignment(_)
+                | AssignmentChanged { .. }
                 | ContentsRetired(_)
                 | Fill(_)
                 | AllocationChanged { .. }
@@ -266,7 +270,7 @@ impl Placement {
     /// Suspends the fill, and enrols again at once.
     pub fn request_assignment(&mut self, now: Timestamp) {
         self.is_plan_suspended = true;
-        self.enrol_at = Some(now);
+        (self.enrol_at, self.is_enrolment_dispensable) = (Some(now), false);
     }
 
     /// Outside a live match, the phone enrols again for retracted or omitted pieces. It assumes a live match at first.
@@ -277,6 +281,9 @@ impl Placement {
     pub fn handle_message(&mut self, now: Timestamp, replica: ReplicaIndex, message: CoordinatorMessage) {
         match message {
             CoordinatorMessage::Assignment(assignment) => self.handle_assignment(now, assignment),
+            CoordinatorMessage::AssignmentChanged { assignment, quota_bytes, is_poll } => {
+                self.handle_changed_assignment(now, replica, assignment, quota_bytes, is_poll)
+            }
             CoordinatorMessage::AllocationChanged { revision } if revision != self.revision => {
                 // A lower revision is current if the cluster has lost writes. The enrolment finds that out.
                 if revision > self.revision {
@@ -284,7 +291,10 @@ impl Placement {
                     self.plan.announced_revision = self.plan.announced_revision.max(revision);
                 }
                 if !self.exchange.is_enrolling() && self.next_assignment.is_none() {
+                    let is_dispensable =
+                        revision > self.revision && (self.enrol_at.is_none() || self.is_enrolment_dispensable);
                     self.schedule_enrolment(now, MAX_ENROLMENT_DELAY);
+                    self.is_enrolment_dispensable = is_dispensable;
                 }
             }
             CoordinatorMessage::PlacementRecorded { sequence, is_unconfirmed }
@@ -376,7 +386,7 @@ impl Placement {
             self.exchange.next_timeout()
         };
         let RadioFill { repeat_demand_at, grace_period_ends_at, planner_timeout_at, .. } = self.radio;
-        let poll_at = self.withdrawal.as_ref().and_then(|withdrawal| withdrawal.poll_at);
+        let poll_at = self.get_query_time();
         let withdrawal_timeout =
             self.withdrawal_exchange.next_timeout().filter(|_| !self.withdrawal_exchange.is_idle());
         [
@@ -417,6 +427,7 @@ impl Placement {
         }
         if let Some(assignment) = self.next_assignment.take_if(|_| !self.is_downloading) {
             self.apply_assignment(now, *assignment);
+            self.volunteer_answers(now);
         }
         self.poll_retirement(now);
         let is_assignment_due = self.role.is_none() || self.exchange.is_enrolling() || self.next_assignment.is_some();
@@ -469,6 +480,36 @@ impl Placement {
         }
     }
 
+    /// Applies an assignment that the phone has not requested, if a `RefreshAssignment` would have had that answer.
+    fn handle_changed_assignment(
+        &mut self,
+        now: Timestamp,
+        replica: ReplicaIndex,
+        assignment: Box<Assignment>,
+        quota_bytes: u64,
+        is_poll: bool,
+    ) {
+        let is_applicable = self.role == Some(assignment.role)
+            && assignment.revision > self.revision
+            && quota_bytes == self.config.quota_bytes
+            && self.enrolled_quota.is_some_and(|(enrolled_bytes, _)| enrolled_bytes == quota_bytes)
+            && self.exchange.is_idle()
+            && self.next_assignment.is_none()
+            && self.plan.has_ended_fill();
+        if !is_applicable {
+            return self.handle_message(
+                now,
+                replica,
+                CoordinatorMessage::AllocationChanged { revision: assignment.revision },
+            );
+        }
+        self.exchange.prefer_replica(replica);
+        self.withdrawal_exchange.prefer_replica(replica);
+        self.enrol_at.take_if(|_| self.is_enrolment_dispensable);
+        self.retired.merge_ranges(assignment.revision, &assignment.retired_contents);
+        (self.next_assignment, self.radio.announcing_planner) = (Some(assignment), is_poll.then_some(replica));
+    }
+
     fn is_recorded(&self) -> bool {
         self.exchange.is_idle() && !self.is_full_report_due && !self.inventory.has_changes()
     }
@@ -476,6 +517,7 @@ impl Placement {
     fn schedule_enrolment(&mut self, earliest: Timestamp, max_jitter: Duration) {
         let time = earliest + max_jitter.mul_f64(self.random.f64());
         self.enrol_at = Some(self.enrol_at.map_or(time, |scheduled| scheduled.min(time)));
+        self.is_enrolment_dispensable = false;
     }
 
     fn apply_assignment(&mut self, now: Timestamp, mut assignment: Assignment) {

@@ -51,6 +51,12 @@ pub(super) struct RadioFill {
     pub planner_timeout_at: Option<Timestamp>,
     /// That period has ended, and the planner is still disconnected.
     has_planner_timed_out: bool,
+    /// The sender of the unrequested assignment that is applied next.
+    pub announcing_planner: Option<ReplicaIndex>,
+    /// The receiver of the last `Missing`.
+    polling_planner: Option<ReplicaIndex>,
+    /// The phone has answered a poll since the last poll of the outputs.
+    pub has_answered_poll: bool,
     /// Least recently polled first.
     collections: Vec<Collection>,
     /// The version that the driver is storing.
@@ -73,6 +79,11 @@ impl RadioFill {
 
     fn subscribe_to_pieces(&mut self, content: ContentId, pieces: PieceSet) {
         self.outputs.push(PlacementOutput::Radio(RadioCommand::SubscribePieces { content, pieces }));
+    }
+
+    fn send_answer(&mut self, content: ContentId, pieces: Vec<PieceIndex>) {
+        let message = PhoneMessage::Fill(FillReport::Missing { content, pieces });
+        self.outputs.extend(self.polling_planner.map(|replica| PlacementOutput::Send { replica, message }));
     }
 
     fn remove_collection(&mut self, index: usize) {
@@ -165,14 +176,34 @@ impl Placement {
         if !pieces.is_empty() {
             radio.subscribe_to_pieces(content, pieces.iter().copied().collect());
         }
-        let message = PhoneMessage::Fill(FillReport::Missing { content, pieces });
-        radio.outputs.push(PlacementOutput::Send { replica, message });
+        (radio.polling_planner, radio.has_answered_poll) = (Some(replica), true);
+        radio.send_answer(content, pieces);
+    }
+
+    /// The planner is about to broadcast the new versions of an assignment that it has sent, so the phone saves it the poll.
+    pub(super) fn volunteer_answers(&mut self, now: Timestamp) {
+        let Some(planner) = self.radio.announcing_planner.take().filter(|_| self.can_collect()) else { return };
+        let is_new =
+            |&content: &ContentId| self.plan.is_live_content(content) && self.radio.find_index(content).is_none();
+        let free_count = MAX_COLLECTIONS - self.radio.collections.len();
+        for content in Vec::from_iter(self.plan.list_contents().filter(is_new).take(free_count)) {
+            self.handle_fill_command(now, planner, FillCommand::Poll(content));
+        }
+    }
+
+    fn can_collect(&self) -> bool {
+        self.is_fill_allowed && self.is_filling_by_radio() && self.radio.has_link
+    }
+
+    /// Returns whether the phone collects pieces, and has none to store yet.
+    pub(super) fn is_awaiting_frames(&self) -> bool {
+        self.is_collecting() && !self.radio.collections.iter().any(Collection::is_complete)
     }
 
     /// Returns `None` if the phone lacks no piece of `content`, or cannot collect them now. In that case it lists
     /// `content` in a later demand.
     fn open_collection(&mut self, content: ContentId) -> Option<&Collection> {
-        let can_collect = self.is_fill_allowed && self.is_filling_by_radio() && self.radio.has_link;
+        let can_collect = self.can_collect();
         let range = self.plan.find_range(content).filter(|_| can_collect)?.clone();
         let radio = &mut self.radio;
         let collection = match radio.find_index(content) {
@@ -205,6 +236,13 @@ impl Placement {
         self.report_at = if self.inventory.has_changes() { self.report_at.min(due_at) } else { due_at };
         self.record_stored(now, stored_piece_count, has_failed);
         let radio = &mut self.radio;
+        // It shares the packet of the report, and saves the planner a poll.
+        if let Some(content) =
+            radio.stored_content.filter(|&content| is_live_content && self.plan.find_range(content).is_none())
+        {
+            radio.send_answer(content, Vec::new());
+            radio.repeat_demand_at.take_if(|_| self.plan.list_contents().next().is_none());
+        }
         let Some(index) = radio.stored_content.take().and_then(|content| radio.find_index(content)) else { return };
         for sender in wrong_pieces.iter().filter_map(|&piece| radio.collections[index].discard_piece(piece)) {
             if !radio.excluded_senders.contains(&sender) {

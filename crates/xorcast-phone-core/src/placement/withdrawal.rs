@@ -12,14 +12,17 @@ use xorcast_proto::{ContentId, PhoneMessage, Timestamp};
 
 use super::{Placement, PlacementOutput};
 
+/// While the phone awaits frames, its question waits this long for the answer to a poll, whose packet it then shares.
+const MAX_QUERY_DEFERRAL: Duration = Duration::from_secs(10);
+
 pub(super) struct Withdrawal {
     serial: u64,
     /// The lengths to which prefixes will shrink. An empty list cancels the previous withdrawal.
     lengths: Vec<(ContentId, u32)>,
     /// When the phone learned of the commit.
     recorded_at: Option<Timestamp>,
-    /// When the phone starts to ask for the permission.
-    pub poll_at: Option<Timestamp>,
+    /// The earliest time at which the phone can get the permission.
+    poll_at: Option<Timestamp>,
 }
 
 impl Withdrawal {
@@ -83,6 +86,12 @@ impl Placement {
         self.role.is_some() && self.plan.quota_bytes == self.config.quota_bytes && !self.is_awaiting_assignment()
     }
 
+    /// Returns when the phone starts to ask for the permission.
+    pub(super) fn get_query_time(&self) -> Option<Timestamp> {
+        let is_deferred = self.is_awaiting_frames() && !self.radio.has_answered_poll;
+        Some(self.withdrawal.as_ref()?.poll_at? + if is_deferred { MAX_QUERY_DEFERRAL } else { Duration::ZERO })
+    }
+
     pub(super) fn poll_withdrawal(&mut self, now: Timestamp, outputs: &mut Vec<PlacementOutput>) {
         if self.withdrawal.is_none() && self.is_plan_current() {
             let includes_queue = std::mem::take(&mut self.is_space_needed);
@@ -94,8 +103,10 @@ impl Placement {
                 self.start_withdrawal(now, lengths);
             }
         }
+        let is_query_due = self.get_query_time().is_some_and(|time| time <= now);
+        self.radio.has_answered_poll = false;
         let Some(withdrawal) = &mut self.withdrawal else { return };
-        if withdrawal.poll_at.take_if(|time| *time <= now).is_some() {
+        if withdrawal.poll_at.take_if(|_| is_query_due).is_some() {
             self.withdrawal_exchange.start_request(withdrawal.build_message(now));
         }
         if let Some(PlacementOutput::Send { replica, .. }) = self.withdrawal_exchange.poll_send(now, &mut self.random) {

@@ -21,6 +21,7 @@ fn new_phone_reports_its_ticket_cell_and_does_not_share() {
                 downlink_bytes_per_second: None,
                 round_trip_ms: None,
                 channel: None,
+                planner: None,
                 decode_mb_s: 300,
                 offers: Vec::new(),
             }),

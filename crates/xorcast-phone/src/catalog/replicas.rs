@@ -56,7 +56,10 @@ impl Replicas {
             self.connection_demands.send_replace(());
         }
         let newest_digest = self.find_newest_summary().map(|summary| summary.digest);
-        let is_current = |link: &&Link| link.summary.map(|summary| summary.digest) == newest_digest;
+        // A standby announces nothing during a match, and any replica catches up before it answers these.
+        let has_barrier =
+            matches!(request, CatalogRequest::CommittedSummary { .. } | CatalogRequest::KnownClipId { .. });
+        let is_current = |link: &&Link| has_barrier || link.summary.map(|summary| summary.digest) == newest_digest;
         let candidates: Vec<_> = self.links.values().filter(is_current).collect();
         let index = selector.checked_rem(candidates.len());
         index.is_some_and(|index| candidates[index].sender.send(&PhoneMessage::Catalog(request)))

@@ -130,6 +130,12 @@ impl super::Driver {
                     }
                     self.connection_retries.send_replace(());
                     self.connection_demands.send_replace(());
+                    // Without the planner, the standbys must announce changes.
+                    if self.update_delivery(|delivery, _, _| {
+                        delivery.get_epoch().is_some_and(|epoch| epoch.replica == replica)
+                    }) {
+                        self.probe_connections(self.list_connected_replicas());
+                    }
                     if tester.has_unanswered_echo() || replacement.is_some() {
                         continue;
                     }

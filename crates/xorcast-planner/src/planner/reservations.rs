@@ -34,6 +34,7 @@ impl Planner {
             downlink_bytes_per_second: None,
             round_trip_ms: None,
             channel: None,
+            planner: None,
             decode_mb_s: DEFAULT_DECODE_MB_S,
             offers: Vec::new(),
         };

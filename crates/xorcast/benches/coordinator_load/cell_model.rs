@@ -116,6 +116,7 @@ impl CellModel {
             downlink_bytes_per_second: None,
             round_trip_ms: None,
             channel: None,
+            planner: None,
             decode_mb_s: 300,
             offers: Vec::new(),
         };

@@ -4,8 +4,13 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tokio::time::timeout;
+use xorcast_coding::{digest_piece, digest_piece_list};
+use xorcast_harness::ClipContent;
 use xorcast_net::{Claims, ClusterSetup, ConnectError, Rejection, Scope, Token, TokenError};
-use xorcast_proto::{CellId, CoordinatorMessage, PhoneId, PhoneMessage};
+use xorcast_origin_client::FillClient;
+use xorcast_proto::{
+    Assignment, AssignmentEntry, CellId, ContentId, CoordinatorMessage, PhoneId, PhoneMessage, PieceListRange,
+};
 
 use crate::scripted_phone::{ScriptedPhone, publish_catalog};
 use crate::{TIMEOUT, start_cluster};
@@ -75,4 +80,51 @@ async fn faulty_phone_is_disconnected_and_others_are_served() -> Result<()> {
 
     assert!(!other_phone.request_assignment(CellId(0)).await?.entries.is_empty());
     Ok(())
+}
+
+#[tokio::test]
+async fn proof_matches_the_origins_pieces_whether_or_not_it_is_urgent() -> Result<()> {
+    let cluster = start_cluster(1).await?;
+    let content = Vec::from_iter((0..3_000_000_u32).map(|index| (index % 251) as u8)).into();
+    cluster.operator.publish_clips([ClipContent { clip_id: "goal".to_owned(), content, forecast_weight: 1.0 }]).await?;
+    cluster.operator.wait_for_allocation().await?;
+    let mut phone = ScriptedPhone::connect(&cluster.setup, 0, PHONE).await?;
+    let Assignment { role, entries, .. } = phone.request_assignment(CellId(0)).await?;
+    let (AssignmentEntry { layout, encoding_hash, .. }, mut pieces) =
+        (entries.into_iter().max_by_key(|entry| entry.layout.content).unwrap(), Vec::new());
+    xorcast_placement::list_pieces(&layout, role, 9, &mut pieces);
+    let mut client = FillClient::new(&cluster.setup.config, &cluster.setup.issue_token(Scope::Phone(PHONE)))?;
+    let mut digests = Vec::new();
+    for &piece in &pieces[2..] {
+        digests.push(digest_piece(
+            &encoding_hash,
+            piece,
+            &client.download_pieces(&encoding_hash, &[piece], None).await?,
+        ));
+    }
+    let expected = Some(digest_piece_list(&encoding_hash, &digests).digest);
+    let cases = [(layout.content, 2..9, expected), (layout.content, 2..20_000, None), (ContentId(77), 2..9, None)];
+    for (content, positions, digest) in cases {
+        let range = PieceListRange { content, role, positions };
+        phone.writer.send(&PhoneMessage::RequestProof { range: range.clone(), is_urgent: true }).await?;
+        let proof = CoordinatorMessage::Proof { range, digest };
+        loop {
+            match phone.receive_message().await? {
+                message @ CoordinatorMessage::Proof { .. } => break assert_eq!(message, proof),
+                _ => continue,
+            }
+        }
+    }
+    let range = PieceListRange { content: layout.content, role, positions: 2..9 };
+    phone.writer.send(&PhoneMessage::RequestProof { range: range.clone(), is_urgent: false }).await?;
+    let proof = CoordinatorMessage::Proof { range, digest: expected };
+    let receive_proof = async {
+        loop {
+            phone.writer.send(&PhoneMessage::Echo { id: 1 }).await?;
+            if phone.receive_message().await? == proof {
+                return Ok(());
+            }
+        }
+    };
+    timeout(TIMEOUT, receive_proof).await?
 }

@@ -1,4 +1,7 @@
 //! The placement of one clip version in one cell. Each *pass* polls the phones and sends what they lack once.
+//!
+//! A poll costs each phone's connection three or four packets, so a pass among many phones first polls a sample
+//! (journal/highlight-messages.md).
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,6 +15,7 @@ use super::demands::Demands;
 use super::pacer::{Pacer, RoundIndex};
 use super::relays::Relays;
 use super::sharers::Sharers;
+use super::volunteers::Volunteers;
 use crate::cell::context::Context;
 
 /// A phone that has not answered a poll within this time, after one round trip, is left out until its next demand.
@@ -28,6 +32,13 @@ const MAX_PASSES: u32 = 40;
 const SENDER_PIECE_LIMIT: usize = 64;
 /// The radio is tested with one piece for each of this many random phones, because some phones may receive nothing.
 const TESTED_PHONE_COUNT: usize = 8;
+const SAMPLE_SIZE: usize = 16;
+/// With fewer phones, a pass polls all of them at once.
+const MIN_SAMPLED_POPULATION: usize = 4 * SAMPLE_SIZE;
+/// If a piece of the last pass is on average missing at this many phones, 95% are missing, and all are sent again.
+const MIN_REPEATED_MISSING_RATIO: usize = 3;
+/// A phone that has all pieces of a live version needs this long to store them, and then says so without a poll.
+const STORE_DELAY: Duration = Duration::from_millis(700);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Outcome {
@@ -41,8 +52,19 @@ pub(super) enum Outcome {
 
 #[derive(Clone, Copy)]
 enum Stage {
-    Waiting { until: Timestamp },
-    Polling { until: Timestamp },
+    Waiting {
+        until: Timestamp,
+    },
+    Sampling {
+        until: Timestamp,
+    },
+    /// Waits before it polls the phones outside the sample.
+    Settling {
+        until: Timestamp,
+    },
+    Polling {
+        until: Timestamp,
+    },
     Sending,
 }
 
@@ -51,6 +73,12 @@ pub(super) struct Broadcast {
     pub priority: f64,
     stage: Stage,
     unanswered_phones: FxHashSet<PhoneId>,
+    /// The phones that this pass does not poll any more.
+    polled_phones: FxHashSet<PhoneId>,
+    /// The sampled phones that lack no piece.
+    complete_count: usize,
+    /// `is_missing` before the last pass has assigned its senders.
+    was_missing: Vec<bool>,
     /// For each placed piece, whether a phone lacks it and no sender has been assigned in this pass.
     is_missing: Vec<bool>,
     /// The sum over the answers of this pass, and that of the previous pass.
@@ -73,6 +101,9 @@ impl Broadcast {
             priority,
             stage: Stage::Waiting { until: Timestamp(0) },
             unanswered_phones: FxHashSet::default(),
+            polled_phones: FxHashSet::default(),
+            complete_count: 0,
+            was_missing: Vec::new(),
             is_missing: Vec::new(),
             missing_counts: [0; 2],
             has_delivered: false,
@@ -85,9 +116,14 @@ impl Broadcast {
         }
     }
 
+    pub fn has_polled(&self) -> bool {
+        !self.is_missing.is_empty()
+    }
+
     pub fn record_answer(&mut self, phone: PhoneId, pieces: &[PieceIndex]) {
         if self.unanswered_phones.remove(&phone) {
             self.missing_counts[0] += pieces.len();
+            self.complete_count += usize::from(pieces.is_empty());
             self.tested_answers.entry(phone).and_modify(|answer| *answer = pieces.to_vec());
             for &piece in pieces {
                 self.is_missing.get_mut(usize::from(piece)).into_iter().for_each(|is_missing| *is_missing = true);
@@ -114,27 +150,37 @@ impl Broadcast {
         &mut self,
         context: &mut Context,
         sharers: &Sharers,
-        demands: &mut Demands,
+        (demands, volunteers): (&mut Demands, &mut Volunteers),
         relays: &mut Relays,
         pacer: &Pacer,
     ) -> Option<Outcome> {
         let (now, content) = (context.now, self.content);
         let Some(layout) = context.state.get_layout(content) else { return Some(Outcome::Finished) };
         match self.stage {
-            Stage::Waiting { until } if now >= until => {
-                self.unanswered_phones.extend(demands.list_phones(content));
-                for &phone in &self.unanswered_phones {
-                    context.send_message(phone, CoordinatorMessage::Fill(FillCommand::Poll(content)));
-                }
+            Stage::Waiting { until } if now >= until && !volunteers.is_growing(now, content) => {
                 if self.pass_count == 0 && matches!(self.previous_outcome, Some(Outcome::Undelivered { .. })) {
                     let phones =
                         context.shared.random.choose_multiple(demands.list_phones(content), TESTED_PHONE_COUNT);
                     self.tested_answers = phones.into_iter().map(|phone| (phone, Vec::new())).collect();
                 }
-                self.is_missing = vec![false; layout.placed_piece_count as usize];
-                self.missing_counts = [0, self.missing_counts[0]];
-                self.stage =
-                    Stage::Polling { until: now + context.shared.config.parameters.control_rtt() + POLL_TIMEOUT };
+                let answers = volunteers.take_answers(content);
+                let pieces = (0..=PieceIndex::MAX).take(layout.placed_piece_count as usize);
+                self.is_missing = pieces.map(|piece| answers.pieces.contains(piece)).collect();
+                self.missing_counts = [answers.missing_count, self.missing_counts[0]];
+                (self.polled_phones, self.complete_count) = (answers.phones, 0);
+                let phones = Vec::from_iter(demands.list_phones(content));
+                self.stage = if self.pass_count > 0 && phones.len() >= MIN_SAMPLED_POPULATION {
+                    let sample = context.shared.random.choose_multiple(phones, SAMPLE_SIZE);
+                    Stage::Sampling { until: self.poll_phones(context, sample) }
+                } else {
+                    Stage::Polling { until: self.poll_phones(context, phones) }
+                };
+            }
+            Stage::Sampling { until } if now >= until || 4 * self.unanswered_phones.len() <= SAMPLE_SIZE => {
+                self.stage = self.evaluate_sample(context, demands);
+            }
+            Stage::Settling { until } if now >= until => {
+                self.stage = Stage::Polling { until: self.poll_phones(context, demands.list_phones(content)) };
             }
             Stage::Polling { until } if now >= until || self.unanswered_phones.is_empty() => {
                 self.unanswered_phones.drain().for_each(|phone| _ = demands.0.remove(&phone));
@@ -151,6 +197,7 @@ impl Broadcast {
                         Outcome::Undelivered { missing_count }
                     });
                 }
+                self.was_missing.clone_from(&self.is_missing);
                 self.assign_senders(context, sharers, &layout, relays);
                 if self.stalled_pass_count > 0 {
                     self.repeat_queued_pieces(context.shared.config.parameters.geometry.stripe_count.into());
@@ -165,6 +212,36 @@ impl Broadcast {
             _ => {}
         }
         None
+    }
+
+    /// Polls those of `phones` that this pass has not, and returns the end of the wait for their answers.
+    fn poll_phones(&mut self, context: &mut Context, phones: impl IntoIterator<Item = PhoneId>) -> Timestamp {
+        for phone in phones.into_iter().filter(|&phone| self.polled_phones.insert(phone)) {
+            self.unanswered_phones.insert(phone);
+            context.send_message(phone, CoordinatorMessage::Fill(FillCommand::Poll(self.content)));
+        }
+        context.now + context.shared.config.parameters.control_rtt() + POLL_TIMEOUT
+    }
+
+    /// Returns the stage that follows [`Stage::Sampling`].
+    fn evaluate_sample(&mut self, context: &Context, demands: &Demands) -> Stage {
+        let (now, answer_count) = (context.now, SAMPLE_SIZE - self.unanswered_phones.len());
+        let estimated_count = self.missing_counts[0] * demands.list_phones(self.content).count() / answer_count.max(1);
+        let sent_count = self.was_missing.iter().filter(|&&was_missing| was_missing).count();
+        // Without progress, only the exact counts tell whether the broadcast has stalled.
+        if (MIN_REPEATED_MISSING_RATIO * sent_count..self.missing_counts[1] / 2).contains(&estimated_count) {
+            self.is_missing
+                .iter_mut()
+                .zip(&self.was_missing)
+                .for_each(|(is_missing, was_missing)| *is_missing |= was_missing);
+            self.missing_counts[0] = estimated_count;
+            self.unanswered_phones.clear();
+            return Stage::Polling { until: now };
+        }
+        let is_live = self.content >= context.state.get_first_live_content();
+        Stage::Settling {
+            until: if is_live && 2 * self.complete_count > answer_count { now + STORE_DELAY } else { now },
+        }
     }
 
     fn repeat_queued_pieces(&mut self, stripe_count: usize) {

@@ -8,6 +8,7 @@ mod demands;
 mod pacer;
 mod relays;
 mod sharers;
+mod volunteers;
 
 use std::time::Duration;
 
@@ -21,8 +22,9 @@ use xorcast_proto::{
 use self::broadcast::{Broadcast, Outcome};
 use self::demands::Demands;
 use self::pacer::{Pacer, ROUND_INTERVAL};
-use self::relays::Relays;
+use self::relays::{Relays, count_grantable_pieces};
 use self::sharers::Sharers;
+use self::volunteers::Volunteers;
 use super::context::Context;
 use super::leases::Leases;
 use crate::Phase;
@@ -36,6 +38,12 @@ const SELECTION_INTERVAL: Duration = Duration::from_millis(250);
 /// The delay between two broadcasts of one version doubles from the first value to the second. It bounds the
 /// transmissions that a phone can cause by never completing.
 const BACKOFF_RANGE: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(64));
+/// A version that no sharer holds yet needs only relays, so the cell first renews only this many leases.
+pub(super) const INITIAL_LEASE_COUNT: usize = 48;
+/// It renews more while fewer sharers than this have one, or too few to fetch the pieces in one pass.
+const MIN_SHARER_COUNT: usize = INITIAL_LEASE_COUNT / 2;
+/// It then renews this many times the number that would just suffice.
+const LEASE_SURPLUS_FACTOR: f64 = 1.2;
 
 #[derive(Clone, Copy)]
 struct Backoff {
@@ -46,6 +54,7 @@ struct Backoff {
 
 pub(super) struct FillScheduler {
     demands: Demands,
+    volunteers: Volunteers,
     /// By descending priority.
     broadcasts: Vec<Broadcast>,
     backoffs: FxHashMap<ContentId, Backoff>,
@@ -59,6 +68,7 @@ impl FillScheduler {
     pub(super) fn new(now: Timestamp, parameters: &VenueParameters) -> Self {
         Self {
             demands: Demands::default(),
+            volunteers: Volunteers::default(),
             broadcasts: Vec::new(),
             backoffs: FxHashMap::default(),
             relays: Relays::default(),
@@ -94,7 +104,11 @@ impl FillScheduler {
                 if pieces.is_empty() {
                     self.demands.remove_content(phone, content);
                 }
-                self.find_broadcast(content).into_iter().for_each(|broadcast| broadcast.record_answer(phone, pieces));
+                match self.find_broadcast(content).filter(|broadcast| broadcast.has_polled()) {
+                    Some(broadcast) => broadcast.record_answer(phone, pieces),
+                    None if pieces.is_empty() => {}
+                    None => self.volunteers.insert_answer(now, phone, content, pieces),
+                }
             }
             PhoneMessage::FetchResult { grant, fetched_count } if Relays::is_fill_grant(grant) => {
                 if let Some((content, pieces)) = self.relays.record_fetch(phone, grant, fetched_count)
@@ -129,7 +143,15 @@ impl FillScheduler {
     pub(super) fn run_round(&mut self, context: &mut Context, planner: &Planner, leases: &mut Leases, epoch: Epoch) {
         let (now, state) = (context.now, context.state);
         self.next_round_at = now + ROUND_INTERVAL;
+        self.volunteers.remove_expired(now);
         let sharers = Sharers { now, planner, leases };
+        if leases.can_extend_renewals() {
+            let piece_ratio = self.volunteers.count_pieces() as f64 / count_grantable_pieces(&sharers).max(1) as f64;
+            let shortage_ratio = piece_ratio.max(MIN_SHARER_COUNT as f64 / sharers.iter().count().max(1) as f64);
+            if shortage_ratio > 1.0 {
+                return leases.extend_renewals(context, shortage_ratio * LEASE_SURPLUS_FACTOR);
+            }
+        }
         let is_radio_usable = state.get_phase() == Phase::Live
             && state.is_peering_enabled()
             && context.shared.config.parameters.has_radio_in(context.shared.cell)
@@ -142,16 +164,20 @@ impl FillScheduler {
             return;
         }
         self.relays.remove_unavailable(&sharers);
-        self.start_broadcast(context);
+        if self.start_broadcast(context).is_some_and(|content| !self.volunteers.contains(content))
+            && leases.can_extend_renewals()
+        {
+            return leases.start_renewals(context, usize::MAX);
+        }
         self.advance_broadcasts(context, &sharers);
         self.issue_orders(context, planner, leases, epoch);
     }
 
-    /// Starts to broadcast the version that would serve the most requests from a cache.
-    fn start_broadcast(&mut self, context: &Context) {
+    /// Starts to broadcast the version that would serve the most requests from a cache, and returns it.
+    fn start_broadcast(&mut self, context: &Context) -> Option<ContentId> {
         let (now, state) = (context.now, context.state);
         if now < self.next_selection_at || self.broadcasts.len() == MAX_LIVE_BROADCASTS {
-            return;
+            return None;
         }
         let oldest_content = match self.broadcasts.len() {
             ..MAX_BROADCASTS => ContentId(0),
@@ -178,15 +204,21 @@ impl FillScheduler {
                 let index = self.broadcasts.partition_point(|broadcast| broadcast.priority >= priority);
                 let previous_outcome = self.backoffs.get(&content).map(|backoff| backoff.outcome);
                 self.broadcasts.insert(index, Broadcast::new(content, priority, previous_outcome));
+                Some(content)
             }
-            None => self.next_selection_at = now + SELECTION_INTERVAL,
+            None => {
+                self.next_selection_at = now + SELECTION_INTERVAL;
+                None
+            }
         }
     }
 
     fn advance_broadcasts(&mut self, context: &mut Context, sharers: &Sharers) {
-        let Self { broadcasts, demands, relays, pacer, backoffs, next_selection_at, .. } = self;
+        let Self { broadcasts, demands, volunteers, relays, pacer, backoffs, next_selection_at, .. } = self;
         broadcasts.retain_mut(|broadcast| {
-            let Some(outcome) = broadcast.advance_stage(context, sharers, demands, relays, pacer) else { return true };
+            let Some(outcome) = broadcast.advance_stage(context, sharers, (demands, volunteers), relays, pacer) else {
+                return true;
+            };
             let content = broadcast.content;
             relays.release_content(content, outcome);
             let delay = backoffs.get(&content).map_or(BACKOFF_RANGE.0, |last| (last.delay * 2).min(BACKOFF_RANGE.1));

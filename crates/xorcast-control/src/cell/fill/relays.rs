@@ -29,6 +29,11 @@ fn get_grant_limit(sharers: &Sharers, phone: PhoneId) -> usize {
     piece_rate.map_or(UNMEASURED_GRANT_PIECES, |rate| ((rate * FETCH_TIME_S) as usize).clamp(1, FILL_RELAY_PIECES))
 }
 
+/// Returns how many pieces one grant to each sharer can have.
+pub(super) fn count_grantable_pieces(sharers: &Sharers) -> usize {
+    sharers.iter().map(|phone| get_grant_limit(sharers, phone)).sum()
+}
+
 /// Returns how many fetches a cell may have open. The origin pays keepalives for each one that waits, which can take
 /// a fifth of a small cap from the requests.
 fn get_max_fetch_count(parameters: &VenueParameters) -> usize {
