@@ -3,6 +3,7 @@
 //! A phone holds a piece if the committed placement says so, if it offers the completed clip, or if it has
 //! reported fetching the piece under a grant.
 
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use xorcast_admission::{CacheDispersion, HolderHistogram, estimate_surviving_share};
@@ -100,6 +101,8 @@ pub struct Clip {
     /// For each request slot, the pieces that the requester can cancel from an XOR.
     side_information: BitMatrix,
     sources: Vec<Source>,
+    /// Parallels `sources`: the held pieces that the phone has withdrawn. Each refresh and admission reads them.
+    withdrawn_pieces: Vec<OnceLock<Box<[PieceIndex]>>>,
     /// Phones that hold pieces outside their cache.
     uncached_holders: Vec<u64>,
     /// Phones that count as holding nothing, because every requester discards their frames.
@@ -139,6 +142,7 @@ impl Clip {
             holders: BitMatrix::new(0, phones.get_sharers().len()),
             held_pieces: BitMatrix::new(0, bits::count_words(bus_piece_count)),
             side_information: BitMatrix::new(0, bits::count_words(bus_piece_count)),
+            withdrawn_pieces: vec![OnceLock::new(); sources.len()],
             sources,
             uncached_holders: vec![0; phones.get_sharers().len()],
             ignored_senders: Vec::new(),
@@ -204,13 +208,14 @@ impl Clip {
         self.held_pieces.reserve_rows(usize::from(self.is_loaded) * word_count * 64);
         self.uncached_holders.resize(word_count, 0);
         self.sources.resize(word_count * 64, Source::default());
+        self.withdrawn_pieces.resize(word_count * 64, OnceLock::new());
         let source = Source::from_view(view, &phones[slot], self.content);
         if source == self.sources[slot] {
             return false;
         }
         self.layout = self.layout.or_else(|| view.get_layout(self.content));
         let previous = std::mem::replace(&mut self.sources[slot], source);
-        // Clearing a column touches every row, which would dominate a takeover, where every phone is new.
+        self.withdrawn_pieces[slot].take();
         if previous.prefix_length > 0 || bits::contains(&self.uncached_holders, slot) {
             self.reload_source(slot);
         } else if self.is_loaded {
@@ -257,13 +262,22 @@ impl Clip {
     }
 
     fn reload_source(&mut self, slot: PhoneSlot) {
-        if bits::contains(&self.uncached_holders, slot) {
+        let has_uncached_pieces = bits::contains(&self.uncached_holders, slot);
+        if has_uncached_pieces {
             bits::remove(&mut self.uncached_holders, slot);
             self.invalidate_availability();
         }
         self.reload_count += 1;
+        self.withdrawn_pieces[slot].take();
         if self.is_loaded {
-            self.holders.rows_mut().for_each(|row| bits::remove(row, slot));
+            // Each row of `holders` is a cache miss, and a phone caches few of the pieces.
+            if has_uncached_pieces {
+                self.holders.rows_mut().for_each(|row| bits::remove(row, slot));
+            } else {
+                for piece in bits::iterate(self.held_pieces.get_row(slot)) {
+                    bits::remove(self.holders.get_row_mut(piece), slot);
+                }
+            }
             self.held_pieces.get_row_mut(slot).fill(0);
             self.insert_source(slot, &mut Vec::new());
         }
@@ -315,12 +329,16 @@ impl Clip {
             |(_, source): &(usize, &Source)| source.kept_length < source.prefix_length || source.is_copy_withdrawn;
         for (slot, source) in self.sources.iter().enumerate().filter(has_withdrawal) {
             if self.is_loaded && bits::contains(phones, slot) {
-                let encoded_count = if source.is_copy_withdrawn { 0 } else { source.encoded_piece_count };
-                self.list_source_pieces(source, (source.kept_length, encoded_count), &mut pieces);
-                let mut withdrawn = self.held_pieces.get_row(slot).to_vec();
-                pieces.iter().for_each(|&piece| bits::remove(&mut withdrawn, piece.into()));
+                let list_withdrawn_pieces = || {
+                    let encoded_count = if source.is_copy_withdrawn { 0 } else { source.encoded_piece_count };
+                    self.list_source_pieces(source, (source.kept_length, encoded_count), &mut pieces);
+                    let mut withdrawn = self.held_pieces.get_row(slot).to_vec();
+                    pieces.iter().for_each(|&piece| bits::remove(&mut withdrawn, piece.into()));
+                    bits::iterate(&withdrawn).map(|piece| piece as PieceIndex).collect()
+                };
                 counts.resize(self.bus_piece_count, 0);
-                bits::iterate(&withdrawn).for_each(|piece| counts[piece] += 1);
+                let withdrawn = self.withdrawn_pieces[slot].get_or_init(list_withdrawn_pieces);
+                withdrawn.iter().for_each(|&piece| counts[usize::from(piece)] += 1);
             }
         }
         counts
