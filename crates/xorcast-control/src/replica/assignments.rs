@@ -181,7 +181,8 @@ impl AssignmentService {
         phone: PhoneId,
         detector: &FailureDetector,
     ) -> Output {
-        let planner = self.sessions.get(&phone).and_then(|session| detector.planners.get(&session.cell?));
+        let planner =
+            self.sessions.get(&phone).and_then(|session| detector.planners.get_summaries().get(&session.cell?));
         let is_poll = planner.is_some_and(|planner| !planner.has_open_requests);
         let quota_bytes =
             state.get_ticket_and_quota(phone).filter(|_| detector.is_available && state.is_match_in_progress());

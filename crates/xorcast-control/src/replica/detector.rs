@@ -37,6 +37,8 @@ const CONGESTED_TIMEOUT: Duration = Duration::from_millis(1500);
 const CONGESTION_MEMORY: Duration = Duration::from_secs(4);
 /// A replica says that it is overloaded for this long after the last sign.
 const OVERLOAD_MEMORY: Duration = Duration::from_secs(2);
+/// A peer that has been overloaded this recently has no room for further cells, even if shedding has relieved it.
+const PEER_OVERLOAD_MEMORY: Duration = Duration::from_secs(10);
 /// A starved replica plans no cell for this long. Without cells, it cannot measure whether the shortage has ended.
 const STARVATION_MEMORY: Duration = Duration::from_secs(60);
 
@@ -58,6 +60,7 @@ pub(super) struct FailureDetector {
     /// For each peer whose heartbeats have been delayed.
     congested_until: BTreeMap<ReplicaIndex, Timestamp>,
     pub(super) overloaded_until: Timestamp,
+    peers_overloaded_until: Timestamp,
     starved_until: Timestamp,
     /// Acknowledgments from before this time expired while a majority's did not. A longer timeout does not renew them.
     expired_before: Timestamp,
@@ -82,6 +85,7 @@ impl FailureDetector {
             leader_lost_since: None,
             congested_until: BTreeMap::new(),
             overloaded_until: now,
+            peers_overloaded_until: now,
             starved_until: now,
             expired_before: Timestamp::default(),
             views: vec![OwnershipView::default(); config.parameters.cell_count as usize],
@@ -96,7 +100,7 @@ impl FailureDetector {
     /// A takeover helps only open requests, and only if no other replica is overloaded too.
     pub(super) fn record_starvation(&mut self, now: Timestamp) {
         if self.planners.get_summaries().values().any(|planner| planner.has_open_requests)
-            && !self.list_reachable_peers(now).any(|peer| peer.is_overloaded)
+            && now >= self.peers_overloaded_until
         {
             self.starved_until = now + STARVATION_MEMORY;
         }
@@ -137,6 +141,9 @@ impl FailureDetector {
             }
             if self.heartbeats.get(&sender).is_some_and(|last| heartbeat.sent_at - last.sent_at >= MIN_HEARTBEAT_GAP) {
                 self.commits.record_heartbeat_loss();
+            }
+            if heartbeat.is_overloaded {
+                self.peers_overloaded_until = now + PEER_OVERLOAD_MEMORY;
             }
             let acknowledged = heartbeat.acknowledged;
             let previous = self.heartbeats.insert(sender, heartbeat).and_then(|previous| previous.acknowledged);
@@ -314,6 +321,28 @@ mod tests {
                     detector.handle_heartbeat(now, heartbeat, &mut Vec::new());
                 }
             }
+        }
+    }
+
+    #[test]
+    fn starved_replica_keeps_its_cells_while_a_peer_has_recently_been_overloaded() {
+        let to_timestamp = |time_s| Timestamp(0) + Duration::from_secs(time_s);
+        let mut detectors: Vec<_> = (0..3).map(|index| create_detector(index, 3)).collect();
+        let summary = PlannerSummary {
+            epoch: xorcast_proto::Epoch { counter: 1, replica: ReplicaIndex(0) },
+            phone_count: 1,
+            sharer_count: 1,
+            has_open_requests: true,
+            is_answered: true,
+            is_leaving: false,
+        };
+        detectors[0].planners.set_summary(CellId(0), Some(summary));
+        detectors[1].record_overload(to_timestamp(10));
+        for start_s in (10..24).step_by(2) {
+            exchange_heartbeats(&mut detectors, start_s);
+            let now = to_timestamp(start_s + 2);
+            detectors[0].record_starvation(now);
+            assert_eq!(detectors[0].starved_until > now, start_s >= 20, "{start_s} s");
         }
     }
 
