@@ -26,6 +26,10 @@ const MAX_DATAGRAM_LAG: Duration = Duration::from_millis(700);
 const INPUT_LAG_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A cell handles inputs for this long before it yields its thread.
 const TIME_SLICE: Duration = Duration::from_millis(5);
+/// The same for new requests. An admission can take a whole [`TIME_SLICE`], and one per turn of a busy thread is too few.
+const REQUEST_TIME_SLICE: Duration = Duration::from_millis(20);
+/// A cell with a lookahead plans up to this many rounds in one turn, because its next turn can be several rounds away.
+const MAX_ROUNDS_PER_TURN: usize = 5;
 /// An input that has waited this long shows a shortage of CPU, like a round that is as late.
 const MAX_INPUT_WAIT: Duration = Duration::from_millis(100);
 
@@ -52,13 +56,16 @@ pub async fn drive_cell(
             driver.controller.set_config(configs.borrow_and_update().clone());
         }
         let started_at = get_timestamp();
-        driver.handle_inputs(CellInputs::pop_input);
+        driver.handle_inputs(CellInputs::pop_input, TIME_SLICE);
         // An input can make a round due in the past; that is no sign of a CPU shortage.
         let due_at = timeout.filter(|&time| time <= get_timestamp()).unwrap_or(started_at);
         let has_backlog = driver.inputs.has_ordinary_input();
-        let is_lagging = !driver.handle_timeout(due_at)?;
+        let mut is_lagging = false;
+        for _ in 0..MAX_ROUNDS_PER_TURN {
+            is_lagging = is_lagging || !driver.handle_timeout(due_at)?;
+        }
         if !has_backlog {
-            driver.handle_inputs(CellInputs::pop_request);
+            driver.handle_inputs(CellInputs::pop_request, REQUEST_TIME_SLICE);
         }
         let now = get_timestamp();
         context.metrics.cell_busy_seconds.inc_by(now.seconds_since(started_at));
@@ -85,9 +92,9 @@ struct CellDriver<'a> {
 }
 
 impl CellDriver<'_> {
-    /// Handles the inputs that `pop` returns, for one time slice.
-    fn handle_inputs(&mut self, pop: fn(&mut CellInputs) -> Option<CellInput>) {
-        let slice_end = get_timestamp() + TIME_SLICE;
+    /// Handles the inputs that `pop` returns, for up to `duration`.
+    fn handle_inputs(&mut self, pop: fn(&mut CellInputs) -> Option<CellInput>, duration: Duration) {
+        let slice_end = get_timestamp() + duration;
         while let Some(input) = (get_timestamp() < slice_end).then(|| pop(&mut self.inputs)).flatten() {
             // A guard delays commits, so it covers only this call.
             let state = self.context.venue.read_state();

@@ -1,8 +1,9 @@
 //! Reduces a planner's work while its replica is short of CPU.
 //!
 //! First its effort falls: rounds become longer, are planned earlier, and have a smaller search and fewer senders. That
-//! lets rounds be late without an idle bus. Only a standing queue beyond that slack sheds new originals, in proportion
-//! to its length, and a still longer one sheds all new requests.
+//! lets rounds be late without an idle bus, and beyond that slack several rounds are planned at once. Only a standing
+//! queue that also outdates the phones' reports sheds new originals, in proportion to its length. Low renditions cost
+//! little, so all new requests are refused only when their decisions would come near their timeout.
 //!
 //! The only evidence is the replica's own queue: how late its rounds end, and how long its inputs wait. A phone's delay
 //! is never evidence, because a suspended app or a slow link causes it beside an idle replica.
@@ -18,13 +19,16 @@ const MAX_SLACK_SHARE: f64 = 0.6;
 /// A replica with a round that is this late tells its peers that it is overloaded.
 const REPORTED_ROUND_DELAY: Duration = Duration::from_millis(90);
 const WINDOW_DURATION: Duration = Duration::from_millis(500);
-/// The standing delays over which the shed share rises from 0 to 1. The bus begins to idle in the middle of them.
-const SHEDDING_DELAYS: Range<Duration> = Duration::from_millis(100)..Duration::from_millis(200);
+/// The standing delays over which the shed share rises from 0 to 1. Beyond them, phones report an unresponsive planner.
+const SHEDDING_DELAYS: Range<Duration> = Duration::from_millis(200)..Duration::from_millis(500);
 /// The same for the refused share.
-const REFUSING_DELAYS: Range<Duration> = Duration::from_millis(200)..Duration::from_millis(400);
+const REFUSING_DELAYS: Range<Duration> = Duration::from_millis(700)..Duration::from_millis(1500);
 /// The most that the shed share falls in a window, because an accepted request causes work for up to a deadline.
 const MAX_SHED_DECREASE: f64 = 0.1;
-const MAX_REFUSED_DECREASE: f64 = 0.2;
+/// Rounds are planned this many times the median delay ahead of the bus, which covers most delays.
+const LEAD_FACTOR: f64 = 1.5;
+/// Limit on [`LoadControl::lookahead`]. A new request's first frames wait that much longer.
+const MAX_LOOKAHEAD: Duration = Duration::from_millis(600);
 
 pub(super) struct LoadControl {
     pub(super) search_effort: f64,
@@ -32,6 +36,8 @@ pub(super) struct LoadControl {
     pub(super) shed_share: f64,
     /// The share of new requests that are refused without an admission.
     pub(super) refused_share: f64,
+    /// See [`xorcast_planner::Planner::set_lookahead`].
+    pub(super) lookahead: Duration,
     window_end: Timestamp,
     window_delays: Vec<Duration>,
     previous_median_delay: Duration,
@@ -45,6 +51,7 @@ impl LoadControl {
             search_effort: 1.0,
             shed_share: 0.0,
             refused_share: 0.0,
+            lookahead: Duration::ZERO,
             window_end: Timestamp(0),
             window_delays: Vec::new(),
             previous_median_delay: Duration::ZERO,
@@ -85,7 +92,9 @@ impl LoadControl {
         let median_delay = delays.get(delays.len() / 2).copied().unwrap_or_default();
         let standing_delay = median_delay.min(std::mem::replace(&mut self.previous_median_delay, median_delay));
         self.shed_share = compute_share(standing_delay, SHEDDING_DELAYS, self.shed_share - MAX_SHED_DECREASE);
-        self.refused_share = compute_share(standing_delay, REFUSING_DELAYS, self.refused_share - MAX_REFUSED_DECREASE);
+        self.refused_share = compute_share(standing_delay, REFUSING_DELAYS, 0.0);
+        let lead = median_delay.mul_f64(LEAD_FACTOR);
+        self.lookahead = lead.saturating_sub(get_round_duration(0.0)).min(MAX_LOOKAHEAD);
     }
 }
 
@@ -120,7 +129,7 @@ mod tests {
         assert!((0.4..=0.75).contains(&control.search_effort), "{}", control.search_effort);
         assert_eq!(control.shed_share, 0.0);
         for (delay_ms, expected_shares) in
-            [(100, (0.0, 0.0)), (130, (0.3, 0.0)), (200, (1.0, 0.0)), (300, (1.0, 0.5)), (400, (1.0, 1.0))]
+            [(200, (0.0, 0.0)), (290, (0.3, 0.0)), (700, (1.0, 0.0)), (1100, (1.0, 0.5)), (1500, (1.0, 1.0))]
         {
             run_rounds(&mut control, |_| to_duration(delay_ms));
             assert_eq!((control.shed_share, control.refused_share), expected_shares, "{delay_ms} ms");
@@ -156,6 +165,15 @@ mod tests {
         assert!((0.4..=0.5).contains(&control.shed_share), "{}", control.shed_share);
         run_rounds(&mut control, |_| Duration::ZERO);
         assert_eq!((control.search_effort, control.shed_share), (1.0, 0.0));
+    }
+
+    #[test]
+    fn lookahead_covers_the_delay_that_long_rounds_do_not() {
+        let mut control = LoadControl::new();
+        for (delay_ms, expected_ms) in [(100, 0), (200, 150), (900, 600), (10, 0)] {
+            run_rounds(&mut control, |_| to_duration(delay_ms));
+            assert_eq!(control.lookahead, to_duration(expected_ms), "{delay_ms} ms");
+        }
     }
 
     #[test]

@@ -22,7 +22,7 @@ impl Phone {
         &mut self,
         now: Timestamp,
         issuer: ReplicaIndex,
-        order: Order,
+        mut order: Order,
         delay: Duration,
         outputs: &mut Vec<Output>,
     ) {
@@ -31,6 +31,10 @@ impl Phone {
         let is_current = is_current && self.link.planner_clock.record_order(now, order.sent_at);
         let can_wait = delay <= MAX_ORDER_DELAY && self.delayed_orders.len() < MAX_DELAYED_ORDERS;
         if !delay.is_zero() && can_wait && is_current && self.is_sharing() {
+            // A later answer would measure the delay as a round trip.
+            if let Some(requested_at) = order.lease_requested_at.take() {
+                self.renew_lease(issuer, requested_at, outputs);
+            }
             self.delayed_orders.push(DelayedOrder { due_at: now + delay, issuer, order });
         } else {
             self.execute_order(now, issuer, order, is_current && delay.is_zero(), outputs);
