@@ -9,7 +9,7 @@ After a suspension, the phone sends an `Echo` on each connection to a replica. A
 The replica closes the first only when it accepts the second. A connection that fails during the test is opened again without a backoff. A replacement also closes the silent
 connections to origins, which have passed the same firewall.
 
-`set_suspended(false)` starts the test. Without notice, a gap of 3 s between the readings of a clock that counts sleep does. A timer reads it each second, and so does each request,
+`set_suspended(false)` starts the test. Without notice, a gap of 3 s between the readings of a clock that counts sleep does. A timer reads it every 2 s, and so does each request,
 because a sleeping device stops timers. `set_suspended(true)` ends the lease, so the planner need not find out that a sharer is gone.
 
 ## Options

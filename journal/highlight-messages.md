@@ -1,10 +1,5 @@
 # The messages of a highlight
 
-**Only the first change below, the replica's proof, is in the product.** The others were reverted, and are in [highlight-messages.patch](highlight-messages.patch).
-With them, workload 4391, whose origin is saturated, served 34.0% instead of 35.7% (means of 36 radio seeds), and failed its test. Without the answers that
-phones send before a poll, it served 35.5%; the sampled polls and the deferred question made no difference. Why those answers cost requests was not
-traced. The proof's gain by itself was not measured.
-
 ## Problem
 
 With 40,000 real phones, each highlight cost every replica about 30,000 packets a second, and origin 0 a connection per phone for one signature. Five of six
@@ -31,7 +26,7 @@ missing pieces. On an idle TCP connection each also gets an acknowledgment of it
 | | Phones' TCP | Servers' TCP | UDP | Packets | New connections | Replicas' CPU time |
 | --- | --- | --- | --- | --- | --- | --- |
 | a19ecb09 | 47,665 | 12,419 | 7,785 | 67,869 | 723 | 3.2 s |
-| With the patch | 17,370 | 6,646 | 2,127 | 26,143 | 116 | 2.0 s |
+| With the changes | 17,370 | 6,646 | 2,127 | 26,143 | 116 | 2.0 s |
 
 In both, all 702 storing phones recorded the highlight, as in the simulator. The packets are 39%, so **the goal is not met**. The remaining connections are the relays'. What remains is about 24 segments per storing phone, half of them
 acknowledgments. Sending the withdrawal, the permission and the reports as datagrams would by arithmetic reach a quarter; they already tolerate loss.
@@ -51,6 +46,14 @@ A fifth also needs an eviction that covers several highlights. Loopback sends an
 | A signature per piece on the radio | Not built. A sharer could repeat a piece from its cache only if it stored 64 more bytes for each |
 | Announcements on the radio | Not built. An idle phone has left the multicast group, so something must wake it |
 | The proof inside the assignment | Not built. The assignment would wait for the origin's hashing, and a warm-up has 600 clips |
+
+## A loss of served requests
+
+The changes were once reverted, because workload 4391, whose origin is saturated, served 34.3% instead of 35.7% (means of 36 seeds, each with a standard error of 0.3). That was no noise.
+The smaller set of leases made no difference. Without the answers that phones send before a poll, it served 35.5%.
+
+Such an answer opens a collection, and a phone with a collection withdraws pieces to make room. In a busy cell no broadcast follows, but admission no longer counts on those pieces.
+So the assignment is a poll only while the cell has no open request.
 
 ## Wrong guesses
 

@@ -59,8 +59,23 @@ costs startup, and a lower factor costs served share. So the default is unchange
 The old rule shed once a sixth of the rounds were 30 ms late, and added a fifth every 500 ms. On a machine that is 80% busy, that is the normal wait for a core, so it ended at no originals.
 The real harm of a late round is an idle bus, and that begins only when the delay exceeds the lead of the orders. A round is now planned as early as it is long, so the longest ones tolerate 150 ms.
 
-The shed share is proportional to the standing delay, as in CoDel: the lower median of two windows of 500 ms, from 0 at 100 ms to 1 at 200 ms. An integrating controller was rejected without a trial,
+The shed share is proportional to the standing delay, as in CoDel: the lower median of two windows of 500 ms. An integrating controller was rejected without a trial,
 because accepted requests keep the load for 20 s, in which it would reach its limit.
+
+**The first thresholds failed with 100,000 phones**: originals shed from 100 to 200 ms, and all requests refused from 200 to 400 ms. That run, with unequal links, served 36.6% against 58.9%, and played only 75.6%.
+From 4 to 6 s, 93% of the requests were refused, and those refusals still took 0.2 to 0.3 s. I had assumed that requests cause the queue, but it was there in the first second, and stayed without them.
+
+| Cause | Change |
+| --- | --- |
+| A cell planned one round in each turn of its thread, so turns over 150 ms idled the bus (68% in use) | The lookahead follows the median delay, and a turn has up to five rounds. Delayed orders now carry lease requests |
+| It had 5 ms for admissions in each turn, which is about one. Eight requests a second then queue without limit from turns of 125 ms, however much CPU is free | 20 ms |
+| The refused share followed that wait, and fell slowly | It starts at 700 ms, and follows the delay down at once. Shedding goes from 200 to 500 ms |
+| The refusals cleared the peers' overload flags, so a replica with 33% steal gave them all of its cells | A peer's flag counts for 10 s |
+| Highlights made most phones withdraw pieces. Each change cleared a column of every clip's matrix, and each admission and refresh listed all withdrawn pieces again | Only the phone's own bits are cleared, and the lists are kept. [Highlights need fewer messages](highlight-messages.md) |
+| Each of 24 archives could pull from the leader 50 times a second | Together at most 200 times |
+
+These were found from one run's records and profile, and were not measured separately. A replica's process spent a tenth of its time in `malloc` and page faults. Another allocator was not tried, because
+the same executable runs the harness's 1,000 phones per host.
 
 ## The gap to 0.4.0
 
