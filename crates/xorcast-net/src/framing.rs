@@ -10,7 +10,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 use xorcast_proto::PeerProtocol;
-use xorcast_proto::cbor::{DecodeCbor, EncodeCbor, decode_cbor, encode_cbor};
+use xorcast_proto::cbor::{DecodeCbor, EncodeCbor, decode_cbor, encode_cbor, minicbor};
 use xorcast_proto::wire::DecodeError;
 
 /// Bytes that framing adds to each message.
@@ -170,7 +170,17 @@ impl MessageWriter {
 
     /// Buffers `message` until [`Self::flush`], and returns its framed length.
     pub fn enqueue<T: EncodeCbor>(&mut self, message: &T) -> usize {
-        append_frame(&mut self.buffer, &encode_cbor(message))
+        let start = self.buffer.len();
+        self.buffer.reserve(MIN_READ_BYTES);
+        self.buffer.extend_from_slice(&[0; LENGTH_PREFIX_BYTES]);
+        minicbor::encode(message, BufferWriter(&mut self.buffer)).expect("message types have no fallible encoder");
+        let (prefix, payload) = self.buffer[start..].split_at_mut(LENGTH_PREFIX_BYTES);
+        prefix.copy_from_slice(&encode_length(payload));
+        LENGTH_PREFIX_BYTES + payload.len()
+    }
+
+    pub fn count_buffered_bytes(&self) -> usize {
+        self.buffer.len()
     }
 
     /// Writes the buffered messages. Cancel safe.
@@ -246,11 +256,26 @@ impl MessageSender {
     }
 }
 
+/// Encodes a message in place, which saves a copy of each piece.
+struct BufferWriter<'a>(&'a mut BytesMut);
+
+impl minicbor::encode::Write for BufferWriter<'_> {
+    type Error = std::convert::Infallible;
+
+    fn write_all(&mut self, bytes: &[u8]) -> Result<(), Self::Error> {
+        self.0.extend_from_slice(bytes);
+        Ok(())
+    }
+}
+
+fn encode_length(payload: &[u8]) -> [u8; LENGTH_PREFIX_BYTES] {
+    u32::try_from(payload.len()).expect("messages are smaller than 4 GiB").to_le_bytes()
+}
+
 fn append_frame(buffer: &mut BytesMut, payload: &[u8]) -> usize {
-    let length = u32::try_from(payload.len()).expect("messages are smaller than 4 GiB");
     let frame_bytes = LENGTH_PREFIX_BYTES + payload.len();
     buffer.reserve(frame_bytes);
-    buffer.extend_from_slice(&length.to_le_bytes());
+    buffer.extend_from_slice(&encode_length(payload));
     buffer.extend_from_slice(payload);
     frame_bytes
 }

@@ -22,6 +22,8 @@ const FETCH_ACCEPT_POLICY: AcceptPolicy =
 const MAX_CONNECTIONS: usize = 200_000;
 /// A connection is closed when it has had nothing to write, or has not completed a write, for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A write of about this size is encoded and encrypted within the processor's cache.
+const MAX_BUFFERED_BYTES: usize = 48 << 10;
 
 pub async fn serve_fetches(context: Arc<Context>, listener: TcpListener, acceptor: Acceptor) {
     let mut connections = JoinSet::new();
@@ -69,6 +71,9 @@ async fn serve_connection(context: &Context, acceptor: &Acceptor, stream: Accept
             for output in outputs.drain(..) {
                 if let OriginOutput::Send { response, .. } = output {
                     writer.enqueue(&response);
+                }
+                if writer.count_buffered_bytes() >= MAX_BUFFERED_BYTES {
+                    timeout(IDLE_TIMEOUT, writer.flush()).await.map_err(std::io::Error::from)??;
                 }
             }
             timeout(IDLE_TIMEOUT, writer.flush()).await.map_err(std::io::Error::from)??;
