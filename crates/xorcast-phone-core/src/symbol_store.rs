@@ -290,9 +290,13 @@ impl SymbolStore {
         let has_typical_stripe = self.stripes.iter().any(|stripe| !stripe.has_seek_symbols);
         let stripes: Vec<_> =
             self.stripes.iter().filter(|stripe| !(has_typical_stripe && stripe.has_seek_symbols)).collect();
-        let count_symbols = |piece| stripes.iter().filter(|stripe| stripe.find_position(piece).is_some()).count();
-        let pieces = (0..piece_end).map(|piece| piece as PieceIndex);
-        pieces.filter(|&piece| 2 * count_symbols(piece) > stripes.len()).collect()
+        let mut symbol_counts = vec![0; piece_end];
+        for stripe in &stripes {
+            let counts = symbol_counts.iter_mut().zip(&stripe.positions);
+            counts.for_each(|(count, &position)| *count += u32::from(position != ABSENT));
+        }
+        let is_held = |&piece: &usize| 2 * symbol_counts[piece] as usize > stripes.len();
+        (0..piece_end).filter(is_held).map(|piece| piece as PieceIndex).collect()
     }
 
     pub fn count_cached_pieces(&self) -> usize {

@@ -61,6 +61,7 @@ impl FrameHeader {
     }
 
     /// Splits `frame` into its header and its payload.
+    #[inline]
     pub fn parse(mut frame: &[u8]) -> Result<(Self, &[u8]), FrameError> {
         if frame.len() > MAX_FRAME_BYTES {
             return Err(FrameError::TooLong(frame.len()));
@@ -74,8 +75,12 @@ impl FrameHeader {
             return Err(FrameError::InvalidTermCount(term_count));
         }
         let (round, stripe) = take_field(&mut frame)?;
-        let terms = (0..term_count).map(|_| take_field(&mut frame)).collect::<Result<_, _>>()?;
-        Ok((Self { round: RoundTag(u16::from_le_bytes(round)), stripe, terms }, frame))
+        // Collecting the terms from an iterator would move them several times.
+        let mut header = Self { round: RoundTag(u16::from_le_bytes(round)), stripe, terms: Terms::new() };
+        for _ in 0..term_count {
+            header.terms.push(take_field(&mut frame)?);
+        }
+        Ok((header, frame))
     }
 
     /// Returns the number of different clip versions among the terms.
@@ -90,6 +95,7 @@ fn append_field(frame: &mut Vec<u8>, field: &impl Serialize) {
     frame.extend_from_slice(postcard::to_slice(field, &mut [0; 8]).expect("a header field has at most 8 bytes"));
 }
 
+#[inline]
 fn take_field<'a, T: Deserialize<'a>>(frame: &mut &'a [u8]) -> Result<T, FrameError> {
     let (field, remainder) = postcard::take_from_bytes(frame).map_err(|_| FrameError::MalformedHeader)?;
     *frame = remainder;

@@ -41,7 +41,9 @@ impl<S> MappedRange<S> {
     /// Also returns the remainder. `copies` are in ascending order. Returns `None` if an offset does not fit an extent.
     pub fn new(source: Arc<S>, bytes: &[u8], copies: &[StoredCopy]) -> Option<(Self, Vec<u8>)> {
         let narrow = |offset: u64| u32::try_from(offset).ok().filter(|&offset| offset < Extent::REMAINDER_FLAG);
-        let (mut extents, mut remainder, mut end, mut source_end) = (Vec::new(), Vec::new(), 0, None);
+        let copied_bytes: usize = copies.iter().map(|copy| copy.range.len()).sum();
+        let mut remainder = Vec::with_capacity(bytes.len() - copied_bytes);
+        let (mut extents, mut end, mut source_end) = (Vec::new(), 0, None);
         let final_copy = StoredCopy { range: bytes.len()..bytes.len(), source_offset: 0 };
         for StoredCopy { range, source_offset } in copies.iter().chain([&final_copy]) {
             if end < range.start {

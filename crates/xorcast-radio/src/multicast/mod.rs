@@ -290,6 +290,8 @@ impl MulticastLink {
     fn receive_datagrams(&mut self) {
         let subscriptions = self.list_subscriptions();
         let Some(receiver) = &mut self.receiver else { return };
+        // Growth would copy each frame again. Only the pages that are written take memory.
+        self.records.reserve(2 * receiver::MAX_BATCH_BYTES);
         receiver.receive_datagrams(|datagram| {
             if let Ok((header, frame)) = postcard::take_from_bytes::<DatagramHeader>(datagram)
                 && (header.version, Some(header.cell)) == (DATAGRAM_VERSION, self.cell)

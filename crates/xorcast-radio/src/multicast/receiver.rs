@@ -16,7 +16,7 @@ use super::{MAX_DATAGRAM_BYTES, MulticastConfig};
 /// The kernel lowers this to its own limit.
 const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
 /// One call of [`Receiver::receive_datagrams`] ends after this many bytes.
-const MAX_BATCH_BYTES: usize = 256 << 10;
+pub(super) const MAX_BATCH_BYTES: usize = 256 << 10;
 /// After it has emptied the socket, the receiver lets datagrams accumulate for this long, so that one wakeup serves many.
 const READ_INTERVAL: Duration = Duration::from_millis(2);
 /// The socket's buffer must hold this many intervals of the full bus rate, because the kernel's overhead doubles a
