@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use xorcast_proto::timing::{MAX_PROGRESS_INTERVAL, MIN_SUSPENSION, OVERDUE_MARGIN, PROGRESS_INTERVAL};
 use xorcast_proto::{
-    MAX_SEGMENTS, PerSegment, PhoneId, PieceIndex, PieceSet, Progress, RequestId, SEGMENT_END_TIMES,
-    TYPICAL_SOURCE_PIECES, Timestamp, VenueParameters, count_code_pieces,
+    MAX_OVERLAPPING_ROUNDS, MAX_SEGMENTS, PerSegment, PhoneId, PieceIndex, PieceSet, Progress, RequestId,
+    SEGMENT_END_TIMES, TYPICAL_SOURCE_PIECES, Timestamp, VenueParameters, count_code_pieces,
 };
 
 use crate::RequestSpec;
@@ -496,11 +496,14 @@ impl Request {
         }
 
         let first_unsettled = clock.get_first_unsettled(now - extra_delay);
-        let (current_round, current_frame_count) = progress
-            .latest_round
-            .and_then(|(tag, frame_count)| Some((clock.resolve_tag(tag)?, frame_count)))
-            .filter(|&(index, _)| index >= first_unsettled)
-            .unwrap_or((first_unsettled, 0));
+        let list_heard_rounds = || {
+            let rounds =
+                progress.overlapping_rounds.iter().flatten().take(MAX_OVERLAPPING_ROUNDS).chain(&progress.latest_round);
+            let rounds = rounds.filter_map(|&(tag, frame_count)| Some((clock.resolve_tag(tag)?, frame_count)));
+            rounds.filter(|&(index, _)| index >= first_unsettled)
+        };
+        let current_round = list_heard_rounds().map(|(index, _)| index).min().unwrap_or(first_unsettled);
+        let current_frame_count = list_heard_rounds().fold(0_u32, |sum, (_, count)| sum.saturating_add(count));
         let (mut ordered_count, mut holder_count) = (0, 0);
         while let Some(round) = self.in_flight_rounds.pop_front_if(|round| round.index < current_round) {
             if round.index >= self.first_sampled_round {
@@ -514,9 +517,10 @@ impl Request {
             }
         }
         self.segments.iter_mut().for_each(|segment| segment.in_flight_count = segment.unsettled_count.into());
-        if let Some(round) = self.in_flight_rounds.front().filter(|round| round.index == current_round) {
+        for round in &self.in_flight_rounds {
+            let Some((_, frame_count)) = list_heard_rounds().find(|&(index, _)| index == round.index) else { continue };
             // The frames that have been heard may belong to the round's other transmissions.
-            let heard_count = f64::from(current_frame_count) / stripe_count / self.delivery_ratio;
+            let heard_count = f64::from(frame_count) / stripe_count / self.delivery_ratio;
             for (segment, useful_count) in self.segments.iter_mut().zip(round.useful_counts) {
                 let other_count = f64::from(round.audible_count - useful_count);
                 segment.in_flight_count -= (heard_count - other_count).clamp(0.0, useful_count.into());

@@ -662,6 +662,9 @@ pub enum RefusalReason {
 
 crate::impl_value_enum!(RefusalReason, Unavailable);
 
+/// Limit on [`Progress::overlapping_rounds`]. Orders reach the radio one round early, so few overlap.
+pub const MAX_OVERLAPPING_ROUNDS: usize = 4;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Progress {
     #[n(0)]
@@ -681,6 +684,9 @@ pub struct Progress {
     /// A lower bound on how long the phone has stalled, less the request's postponements, in milliseconds.
     #[n(5)]
     pub stalled_ms: u32,
+    /// Senders take turns, so rounds can overlap. These appeared before `latest_round`, and may not have ended.
+    #[n(6)]
+    pub overlapping_rounds: Option<Vec<(RoundTag, u32)>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]

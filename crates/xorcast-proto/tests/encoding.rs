@@ -105,8 +105,7 @@ fn delivery_messages_match_their_vectors() {
     let status = PhoneStatus { downlink_bytes_per_second: Some(1000), round_trip_ms: Some(40), ..status };
     assert_encoding(PhoneMessage::Status(status), "8202 81 87 03 f5 f4 19012c 81830508f4 1903e8 1828");
     let segments = PerSegment::from_iter([SegmentProgress { deficit: 300, open_fetch_piece_count: 2 }]);
-    let progress =
-        Progress { serial: SERIAL, segments, frame_count: 7, latest_round: None, pieces: None, stalled_ms: 0 };
+    let progress = Progress { serial: SERIAL, segments, frame_count: 7, ..Progress::default() };
     assert_encoding(PhoneMessage::Progress(progress), "8206 81 86 04 818219012c02 07 f6 f6 00");
     assert_encoding(PhoneMessage::FetchResult { grant: GrantSerial(4), fetched_count: 2 }, "8209 82 04 02");
     assert_encoding(PhoneMessage::ReportSenders { serial: SERIAL, senders: vec![PHONE] }, "820a 82 04 8106");

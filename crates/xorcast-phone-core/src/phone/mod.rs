@@ -5,6 +5,7 @@ mod delayed_orders;
 mod downlink;
 mod downloads;
 mod fetches;
+mod frame_counter;
 mod job_results;
 mod link_measurement;
 mod overdue;

@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use xorcast_proto::timing::{MAX_PROGRESS_INTERVAL, MIN_SUSPENSION, PROGRESS_INTERVAL, URGENT_PROGRESS_INTERVAL};
-use xorcast_proto::{
-    ContentId, PhoneMessage, Progress, ProgressPace, RequestSerial, RoundTag, SegmentProgress, Timestamp,
-};
+use xorcast_proto::{ContentId, PhoneMessage, Progress, ProgressPace, RequestSerial, SegmentProgress, Timestamp};
 
+use super::frame_counter::FrameCounter;
 use super::{AcceptedRequest, Phone};
 use crate::Output;
 use crate::fetcher::Fetch;
@@ -14,36 +13,12 @@ use crate::playback_clock::URGENCY_LEAD_TIME;
 
 /// After this long without an acknowledgement, the planner may have lost the request, so the next report is a `Resume`.
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(1);
-/// A frame of one of this many latest rounds does not count as a first appearance of its round.
-const RECENT_ROUND_COUNT: usize = 16;
 /// From this long before a segment is needed or the final fetch starts, the next report is never a slow one.
 const SLOW_REPORT_MARGIN: Duration = Duration::from_millis(1300);
 /// A report that is later than this has been delayed by a stall, and not by the jitter of a timer.
 const MIN_STALL: Duration = Duration::from_millis(100);
 /// After a suspension, the final fetch waits this long for the planner to reschedule the request.
 const RESCHEDULING_TIMEOUT: Duration = Duration::from_millis(1500);
-
-/// The frame statistics of [`Progress`].
-#[derive(Default)]
-pub(super) struct FrameCounter {
-    frame_count: u32,
-    latest_round: Option<(RoundTag, u32)>,
-    earlier_rounds: [Option<RoundTag>; RECENT_ROUND_COUNT],
-}
-
-impl FrameCounter {
-    pub fn count_frame(&mut self, round: RoundTag) {
-        self.frame_count = self.frame_count.wrapping_add(1);
-        match &mut self.latest_round {
-            Some((latest, count)) if *latest == round => *count = count.wrapping_add(1),
-            _ if self.earlier_rounds.contains(&Some(round)) => {}
-            latest => {
-                self.earlier_rounds.copy_within(..RECENT_ROUND_COUNT - 1, 1);
-                self.earlier_rounds[0] = latest.replace((round, 1)).map(|(previous, _)| previous);
-            }
-        }
-    }
-}
 
 /// An acknowledgement names no report, so only that of a request's first report measures the round trip.
 #[derive(Clone, Copy)]
@@ -246,7 +221,8 @@ impl Phone {
                 .map(|(deficit, open_fetch_piece_count)| SegmentProgress { deficit, open_fetch_piece_count })
                 .collect(),
             frame_count: request.progress.frames.frame_count,
-            latest_round: request.progress.frames.latest_round,
+            latest_round: request.progress.frames.get_latest_round(),
+            overlapping_rounds: request.progress.frames.list_overlapping_rounds(),
             pieces: request.progress.is_piece_set_requested.then(list_pieces),
             stalled_ms: request.progress.stalled_time.as_millis().try_into().unwrap_or(u32::MAX),
         };

@@ -63,6 +63,7 @@ fn progress_counts_undecodable_frames_and_first_appearances_of_rounds() {
         segments: [xorcast_proto::SegmentProgress { deficit: 9, open_fetch_piece_count: 0 }].into_iter().collect(),
         frame_count: 9,
         latest_round,
+        overlapping_rounds: Some(vec![(RoundTag(65_535), 6)]),
         pieces,
     };
     assert_eq!(*fixture.get_last_progress(), expected);
