@@ -41,6 +41,7 @@ The manual states these, and their tests keep their assertions.
 
 ## Fixed
 
+- [A play's refused resumption ended the response of an accepted request](bugs/refused-play-ends-shared-response.md)
 - [Overdue requests of slow phones make every cell refuse](bugs/overdue-request-blocks-admission.md)
 - [The origin sent wrong symbols to placement's relays, and its pacer panicked](bugs/relay-fetch-bypasses-read-ahead.md)
 - [A phone crashed while it started a name lookup](bugs/detached-thread-crash.md)

@@ -12,9 +12,9 @@ use hyper::body::Frame;
 
 use super::pins::{Pin, PinGuard, PinKind};
 use super::source::RouteContext;
-use crate::ClipVersion;
 use crate::request::VersionData;
 use crate::urls::VersionKey;
+use crate::{ClipVersion, RequestError};
 
 const CHUNK_BYTES: usize = 120 << 10;
 
@@ -37,7 +37,8 @@ pub(super) struct VersionReader {
 }
 
 impl VersionReader {
-    /// Requests for the same version share a URL. When the one being read fails or is cancelled, another takes over.
+    /// Requests for the same version share a URL. When the one being read fails or is cancelled, or is a play that has
+    /// lost its booking, another takes over.
     /// A damaged copy is replaced with another one, or else with a new download.
     pub async fn read_chunk(&mut self, range: Range<u64>) -> io::Result<Vec<u8>> {
         let key = VersionKey { clip_hash: self.version.clip_hash, content: Some(self.version.content) };
@@ -51,6 +52,9 @@ impl VersionReader {
             damaged_copies.extend(is_damaged.then(|| self.data.clone()));
             let is_usable = |data: &VersionData| match data.is_complete() {
                 true => !damaged_copies.iter().any(|copy| copy.shares_buffer_with(data)),
+                false if matches!(error, RequestError::Refused { .. }) => {
+                    data.is_downloading() && !data.has_booking_refusal()
+                }
                 // The requests of a phone that has been dropped never end.
                 false => data.is_downloading() && !self.data.is_downloading(),
             };

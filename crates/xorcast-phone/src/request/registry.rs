@@ -66,9 +66,12 @@ impl VersionData {
 
     /// An offline play has no deadline, so it precedes only a failed request and a play that has lost its booking.
     fn rank_as_source(&self) -> impl Ord + use<> {
-        let Self::Request(request) = self else { return (true, true, true) };
-        let (is_intact, state) = (self.get_error().is_none(), request.state.borrow());
-        (is_intact, state.get_booking_refusal().is_none(), state.confirmation.is_none())
+        let is_offline = matches!(self, Self::Request(request) if request.state.borrow().confirmation.is_some());
+        (self.get_error().is_none(), !self.has_booking_refusal(), !is_offline)
+    }
+
+    pub fn has_booking_refusal(&self) -> bool {
+        matches!(self, Self::Request(request) if request.state.borrow().get_booking_refusal().is_some())
     }
 
     pub fn get_error(&self) -> Option<RequestError> {

@@ -132,6 +132,22 @@ async fn reader_continues_with_another_request_for_its_version_when_one_is_cance
     }
 }
 
+/// journal/bugs/refused-play-ends-shared-response.md
+#[tokio::test]
+async fn reader_continues_with_another_request_for_its_version_when_a_play_loses_its_booking() {
+    let (_gateway, source) = start_gateway();
+    let stream = source.request_clip("slow", false).wait_for_stream().await.unwrap();
+    let download = source.take_download();
+    let _play_stream = source.play_clip("slow", false).wait_for_stream().await.unwrap();
+    let play = source.take_download();
+    let response = send_request(Method::GET, &stream.url, &[]).await;
+    let (reason, retry_after) = (xorcast_phone::RefusalReason::UnknownClip, Duration::ZERO);
+    play.publisher
+        .publish_event(RequestEvent::Booking(xorcast_phone_core::BookingState::Refused { reason, retry_after }));
+    publish_prefix(&download, CLIP_BYTES as u64);
+    assert!(response.bytes().await.unwrap() == generate_content());
+}
+
 #[tokio::test]
 async fn response_without_a_body_leaves_no_download() {
     let (gateway, source) = start_gateway();
