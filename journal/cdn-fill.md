@@ -35,6 +35,8 @@ nginx 1.22 with the shipped file; the reference catalog and forecast at scale 50
 The cache answered 328,655 of 337,080 requests, or 97.5%: only the first cell misses. Its misses were 93.3 MB for the 83.6 MB that one cell took through it. Of that excess, 3% is headers,
 which are 0.06% at full size, and 8.3% is the unneeded ends of objects. For the venue, that extrapolates to 1.083 times 1.5 TB: **1.6 TB**.
 
+`scripts/measure-data-path cdn` repeats this with four cells. It leaves the headers in, and gives 1.72 TB.
+
 That run also took 6.4% of the bytes from the origin directly, without a warning. A clip that was named twice in a request for authorizations lost its
 entry. All tests had passed, because none had several clips.
 
