@@ -29,7 +29,7 @@ The floor of 0.14 s, from an idle machine, has no decoding and one hash. Next wo
 
 `scripts/measure-data-path xor`, a release build, 0.97 CPU s. Its requester gets 45% of its symbols as recovery symbols, and so writes 1.45 bytes per byte. With one sender (`multicast`), it takes 0.79 s and writes 1.08.
 
-| Work | Share | Avoidable |
+| Work | Approximate share | Avoidable |
 | --- | --- | --- |
 | Reed-Solomon, with its loads and zeroing | 24% | A third on x86, by radix-4 butterflies. NEON is bound by its multiplications, so phones would gain nothing |
 | Writes, with their checksums | 17% | The copy of the cached pieces, if a damaged cache may show late |
@@ -38,7 +38,7 @@ The floor of 0.14 s, from an idle machine, has no decoding and one hash. Next wo
 | Receiving and parsing frames | 15% | A third |
 | Copies between buffers, and the rest | 24% | Half |
 
-The shares that remain add up to about 0.55 s on this machine, so **0.35 s is below the roofline of a decoder**; the floor of 0.14 s has none. Parsing headers in place, allocating batches once and counting held pieces stripe by stripe
+The shares that remain add up to about 0.6 s on this machine, so **0.35 s is below the roofline of a decoder**; the floor of 0.14 s has none. Parsing headers in place, allocating batches once and counting held pieces stripe by stripe
 gave 1.09 to 1.06 s and 0.88 to 0.87 s in dev builds, which is within the noise. A decoder by syndromes is no remedy either: with 7% of 1,570 symbols missing it needs 172,000 multiplications per column, against about 25,000.
 
 Writing recovered symbols over the recovery symbols in the log would keep a completed clip at its own size. It was not built, because orders can still name those pieces.
