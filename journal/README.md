@@ -42,6 +42,7 @@ The manual states these, and their tests keep their assertions.
 ## Fixed
 
 - [A play's refused resumption ended the response of an accepted request](bugs/refused-play-ends-shared-response.md)
+- [A wipe of the wrong directory deleted the user's files](bugs/wipe-deletes-other-directory.md)
 - [Overdue requests of slow phones make every cell refuse](bugs/overdue-request-blocks-admission.md)
 - [The origin sent wrong symbols to placement's relays, and its pacer panicked](bugs/relay-fetch-bypasses-read-ahead.md)
 - [A phone crashed while it started a name lookup](bugs/detached-thread-crash.md)

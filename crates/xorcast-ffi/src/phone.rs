@@ -29,7 +29,8 @@ impl Phone {
 /// Deletes everything that the library has stored in `data_directory`. It blocks, and fails until the phone has stopped.
 #[uniffi::export]
 pub fn wipe_data(data_directory: &str) -> Result<(), PhoneError> {
-    Ok(xorcast_phone::wipe_data(data_directory.as_ref())?)
+    xorcast_phone::wipe_data(data_directory.as_ref())?;
+    Ok(())
 }
 
 #[uniffi::export]

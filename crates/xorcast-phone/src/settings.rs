@@ -79,6 +79,14 @@ impl SettingsFile {
         Ok((settings_file, settings))
     }
 
+    /// Returns whether `directory` has a file that [`Self::open`] has created. It is empty until the first write.
+    pub fn exists_in(directory: &Path) -> io::Result<bool> {
+        match std::fs::read(directory.join(SETTINGS_FILE)) {
+            Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::IsADirectory) => Ok(false),
+            result => result.map(|bytes| bytes.is_empty() || bytes.starts_with(&FORMAT.magic)),
+        }
+    }
+
     pub fn is_deleted(&self) -> bool {
         let file = self.file.lock().clone();
         is_file_deleted(&file, &self.path)

@@ -17,7 +17,7 @@ use crate::gateway::Gateway;
 use crate::settings::{Settings, SettingsFile};
 
 /// Names the cluster whose content IDs the cache and the listing have. Releases before 0.4.0 did not write it.
-const CLUSTER_ID_FILE: &str = "cluster-id";
+pub(crate) const CLUSTER_ID_FILE: &str = "cluster-id";
 const CLUSTER_ID_FORMAT: RecordFormat = RecordFormat { name: "cluster ID", magic: *b"XCPI", version: 1 };
 pub(crate) const LISTING_FILE: &str = "catalog";
 

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::{fs, io};
 
 use crate::settings::SettingsFile;
+use crate::storage::CLUSTER_ID_FILE;
 
 /// The directory can also have the app's own files, so only these are deleted. The settings file is the lock, so it is last.
 const FILE_NAMES: &[&str] = &[
@@ -14,7 +15,7 @@ const FILE_NAMES: &[&str] = &[
     "catalog.new",
     "confirmation",
     "posters",
-    "cluster-id",
+    CLUSTER_ID_FILE,
     "renewed-token",
     "fallback-addresses",
     "latest-cluster.toml",
@@ -23,9 +24,12 @@ const FILE_NAMES: &[&str] = &[
 
 /// Deletes the cache, the catalog, the consent and the stored credentials. It blocks, and fails while a phone runs in
 /// `data_directory`. The cluster's record of the phone remains until the app's back end erases it.
-pub fn wipe_data(data_directory: &Path) -> io::Result<()> {
-    if !data_directory.try_exists()? {
-        return Ok(());
+///
+/// Returns `false`, and deletes nothing, if no phone has used `data_directory` since the last wipe.
+pub fn wipe_data(data_directory: &Path) -> io::Result<bool> {
+    // Names such as `posters` and `catalog` are also common in other directories.
+    if !SettingsFile::exists_in(data_directory)? && !data_directory.join(CLUSTER_ID_FILE).is_file() {
+        return Ok(false);
     }
     let _lock = SettingsFile::open(data_directory)?;
     for path in FILE_NAMES.iter().map(|name| data_directory.join(name)) {
@@ -34,5 +38,6 @@ pub fn wipe_data(data_directory: &Path) -> io::Result<()> {
             _ => {}
         }
     }
-    fs::File::open(data_directory)?.sync_all()
+    fs::File::open(data_directory)?.sync_all()?;
+    Ok(true)
 }

@@ -84,7 +84,10 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     if arguments.wipe {
         let directory = &arguments.data_directory;
-        return xorcast_phone::wipe_data(directory).with_context(|| format!("cannot wipe {}", directory.display()));
+        let had_files =
+            xorcast_phone::wipe_data(directory).with_context(|| format!("cannot wipe {}", directory.display()))?;
+        anyhow::ensure!(had_files, "{} has no files of a phone; nothing is deleted", directory.display());
+        return Ok(());
     }
     let mut builder = Builder::new_current_thread();
     #[cfg(all(target_os = "linux", target_env = "gnu"))]

@@ -30,6 +30,11 @@ async fn issuer_revokes_and_erases_and_a_restore_erases_again() {
         stop_process $phone_pid
         xorcast phone --wipe --data-directory phone
         [[ $(ls -A phone) == photo.jpg ]]
+        mkdir -p editor/posters; touch editor/posters/goal.jpg; echo volume=3 > editor/settings
+        for directory in editor phone missing; do
+            expect_error 'has no files of a phone' xorcast phone --wipe --data-directory $directory
+        done
+        ls editor/posters/goal.jpg editor/settings
 
         restore_replicas earlier.backup --accept-data-loss
         wait_until 'xorcast phase placement --token-file recovery.token'
