@@ -26,12 +26,18 @@ pub async fn start_rehearsal(
             return Err(HttpError::for_invalid_input(format!("{name} is {value}; expected 0 to {limit}")));
         }
     }
-    let Json((phase, clips)) = query_state(context.clone(), |_, state| (state.get_phase(), state.list_clips())).await?;
+    let Json((phase, mut clips)) =
+        query_state(context.clone(), |_, state| (state.get_phase(), state.list_clips())).await?;
+    // No fan can request an embargoed clip, so its refusal would predict nothing.
+    clips.retain(|clip| !clip.is_embargoed);
     if phase != Phase::Placement {
         let cause = format!("the phase is {}; a rehearsal needs the phase placement", phase.as_str());
         return Err(HttpError::new(StatusCode::CONFLICT, cause));
     } else if clips.is_empty() {
-        return Err(HttpError::new(StatusCode::CONFLICT, "the catalog is empty; publish the clips first"));
+        return Err(HttpError::new(
+            StatusCode::CONFLICT,
+            "the catalog is empty or embargoed; publish a playable clip first",
+        ));
     }
     audit_entry.describe_request(format!("rehearse with a share of {invited_share} of the phones in {burst_s} s"));
     crate::rehearsal::start_rehearsal(&context, plan, clips);

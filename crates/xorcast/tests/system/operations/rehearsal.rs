@@ -28,3 +28,15 @@ async fn consenting_phones_request_once_and_count_as_no_demand() {
     )
     .await;
 }
+
+#[tokio::test]
+async fn embargoed_clip_is_not_requested() {
+    run_cluster_script(
+        r#"
+        start_cluster
+        xorcast clip update goal --available-from 2999-01-01T00:00Z
+        expect_error 'the catalog is empty or embargoed' xorcast rehearse --burst 0s
+        "#,
+    )
+    .await;
+}
