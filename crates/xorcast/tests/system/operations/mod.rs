@@ -31,6 +31,7 @@ mod restores;
 mod rights;
 mod rolling_upgrade;
 mod safe_changes;
+mod server_bodies;
 #[cfg(target_os = "linux")]
 mod stalled_disk;
 #[cfg(target_os = "linux")]
