@@ -33,7 +33,8 @@ impl LocalCopies {
         let url = source.to_str().filter(|text| text.contains("://") && !source.exists());
         if let Some(url) = url.and_then(|text| reqwest::Url::parse(text).ok()) {
             // The query and the user name can be secrets.
-            let name = format!("{}://{}{}", url.scheme(), url.host_str().unwrap_or_default(), url.path());
+            let port = url.port().map(|port| format!(":{port}")).unwrap_or_default();
+            let name = format!("{}://{}{port}{}", url.scheme(), url.host_str().unwrap_or_default(), url.path());
             *source = self.download_url(url).await.map_err(|cause| EditorError::Source { name, cause })?;
         } else if source == Path::new(STANDARD_INPUT) {
             let chunks = stream::try_unfold(tokio::io::stdin(), async |mut input| {
@@ -63,6 +64,11 @@ impl LocalCopies {
         let client = xorcast_net::build_public_client().map_err(convert_error)?;
         let response =
             client.get(url).send().await.and_then(reqwest::Response::error_for_status).map_err(convert_error)?;
+        // A share link or a sign-in page answers with status 200.
+        let content_type = response.headers().get(reqwest::header::CONTENT_TYPE);
+        if content_type.is_some_and(|value| value.as_bytes().to_ascii_lowercase().starts_with(b"text/html")) {
+            return Err(io::Error::other("the response is a web page; expected a link to the file itself"));
+        }
         let file_name = if matches!(&*file_name, "" | "." | "..") { "download" } else { &file_name };
         let size_bytes = response.content_length().unwrap_or(0);
         self.save_stream(file_name, size_bytes, response.bytes_stream().map_err(convert_error)).await

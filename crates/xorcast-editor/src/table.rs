@@ -29,6 +29,11 @@ const WRONG_COLUMN_NAMES: &[(&str, &str)] = &[
     ("available_at", "available_from"),
     ("embargo", "available_from"),
     ("embargo_until", "available_from"),
+    ("embargo_date", "available_from"),
+    ("valid_from", "available_from"),
+    ("valid_until", "expires_at"),
+    ("expiry_date", "expires_at"),
+    ("expiration_date", "expires_at"),
     ("available_until", "expires_at"),
     ("expires", "expires_at"),
     ("expiry", "expires_at"),
@@ -224,6 +229,7 @@ mod tests {
             ("ExpiresAt", "expires_at"),
             ("availabel_form", "available_from"),
             ("publish_at", "available_from"),
+            ("Expiry Date", "expires_at"),
         ] {
             assert!(read_column(name).unwrap_err().contains(&format!("rename it to {expected}")), "{name}");
         }

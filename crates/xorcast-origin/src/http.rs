@@ -66,7 +66,10 @@ pub fn build_router(context: Arc<Context>, token: &xorcast_net::Token) -> Router
         .route(RETENTION_PATH, post(restart_retention).layer(DefaultBodyLimit::max(MAX_HASH_LIST_BYTES)))
         .route(INSPECTIONS_PATH, post(post_inspections).layer(DefaultBodyLimit::max(2 * MAX_HASH_LIST_BYTES)))
         .route(xorcast_api::COPIES_PATH, post(crate::retained_clips::copy_files))
-        .route(&xorcast_api::PUBLICATIONS_PATH.replace('{', "{*"), put(crate::publication::publish_body))
+        .route(
+            &xorcast_api::PUBLICATIONS_PATH.replace('{', "{*"),
+            put(crate::publication::publish_body).fallback(crate::publication::reject_method),
+        )
         .route_layer(from_fn_with_state(context.clone(), abort_at_revocation))
         .route(&format!("{OBJECTS_PATH}/{{key_id}}/{{hash}}/{{piece_list}}"), get(cdn::get_object))
         .route(&format!("{PERMISSIONS_PATH}/{{hash}}"), get(cdn::get_permission))

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use axum::Json;
 use axum::body::{Body, HttpBody};
 use axum::extract::rejection::QueryRejection;
-use axum::extract::{ConnectInfo, Path, Query, State};
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::extract::{ConnectInfo, Path, Query, RawQuery, State};
+use axum::http::{HeaderMap, Method, StatusCode, header};
 use axum::response::IntoResponse;
 use futures_util::TryStreamExt;
 use tokio::sync::{Semaphore, oneshot};
@@ -35,11 +35,13 @@ pub async fn publish_body(
     ConnectInfo(client): ConnectInfo<HttpsEndpoint>,
     Path(clip_id): Path<String>,
     query: Result<Query<UploadQuery>, QueryRejection>,
+    RawQuery(query_text): RawQuery,
     headers: HeaderMap,
     body: Body,
 ) -> Result<impl IntoResponse, HttpError> {
     check_editor(State(context.clone()), headers.clone()).await?;
-    let Query(query) = query.map_err(|error| HttpError::new(error.status(), error.body_text()))?;
+    let advice = if query_text.is_some_and(|text| text.contains('+')) { "; in a query, write + as %2B" } else { "" };
+    let Query(query) = query.map_err(|error| HttpError::new(error.status(), error.body_text() + advice))?;
     let draft = build_draft(clip_id, &query)?;
     let get_header = |name| headers.get(name).and_then(|value| value.to_str().ok()).unwrap_or_default();
     let content_type = get_header(header::CONTENT_TYPE);
@@ -59,6 +61,11 @@ pub async fn publish_body(
     let (file_name, mut copies) = (format!("body.{}", named_type.get_extension()), editor.create_local_copies());
     let (announced_bytes, chunks) = (body.size_hint().lower(), body.into_data_stream().map_err(io::Error::other));
     let file = copies.save_stream(&file_name, announced_bytes, chunks).await.map_err(convert_body_error)?;
+    // Both `curl -d` and `--data-binary` send this type, and the former removes line breaks and zero bytes.
+    if content_type.to_ascii_lowercase().starts_with("application/x-www-form-urlencoded") && is_opaque(&file).await {
+        let cause = "the body has the type of a form, and is no known media; send the file with `curl -T`, not `-d`";
+        return Err(HttpError::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, cause));
+    }
 
     let running_permit = RUNNING_PUBLICATIONS.acquire().await;
     let (mut sender, receiver) = oneshot::channel();
@@ -81,6 +88,17 @@ pub async fn publish_body(
     let confirmation =
         result.is_ok().then(|| [(CONFIRMED_HEADER, api.get_confirmation_warning().is_none().to_string())]);
     Ok(([(header::CONNECTION, "close")], confirmation, result.map(Json)))
+}
+
+pub async fn reject_method(method: Method) -> HttpError {
+    HttpError::new(StatusCode::METHOD_NOT_ALLOWED, format!("the method is {method}; expected PUT"))
+}
+
+/// The editor's checks report a file that cannot be read.
+async fn is_opaque(path: &std::path::Path) -> bool {
+    let path = path.to_owned();
+    let identify_file = move || xorcast_media::identify_media(&mut std::fs::File::open(path)?, None);
+    matches!(tokio::task::spawn_blocking(identify_file).await, Ok(Ok(MediaType::Opaque)))
 }
 
 fn build_draft(clip_id: String, query: &UploadQuery) -> Result<Draft, HttpError> {

@@ -143,8 +143,14 @@ fn build_router(context: Arc<Context>) -> Router {
     let build_document = document.finish_document();
     let get_document =
         async move |State(context): State<Arc<Context>>| axum::Json(build_document(&context.get_latest_config()));
+    let reject_publication = async |State(context): State<Arc<Context>>| {
+        let address = &context.get_latest_config().origins[0].http_address;
+        let cause = format!("this is a replica; send the file to an origin's http_address, such as {address}");
+        error::HttpError::new(axum::http::StatusCode::NOT_FOUND, cause)
+    };
     router
         .route(OPENAPI_PATH, routing::get(get_document))
+        .route(&xorcast_api::PUBLICATIONS_PATH.replace('{', "{*"), routing::any(reject_publication))
         .nest(
             &[xorcast_api::DASHBOARD_PATH, xorcast_api::EDITING_PATH].concat(),
             dashboard::build_editing_routes(context.clone()),

@@ -81,7 +81,9 @@ fn parse_seats(
     channels: &mut BTreeMap<String, ChannelId>,
 ) -> Result<Vec<(String, CellId)>, CsvError> {
     let mut row_count = 0;
-    CsvReader::new(csv_bytes, "the seat map", &["seat", "cell"])?.reject_totals("seat", "cell").map_rows(|row| {
+    let reader = CsvReader::new(csv_bytes, "the seat map", &["seat", "cell"])?.reject_totals("seat", "cell");
+    reader.check_columns(&["seat", "cell", "channel"], &[("wifi_channel", "channel"), ("wi_fi_channel", "channel")])?;
+    reader.map_rows(|row| {
         let (seat, cell): (String, u32) = (row.parse_field("seat")?, row.parse_field("cell")?);
         let channel =
             (!row.get_text("channel").is_empty()).then(|| row.parse_field("channel").map(ChannelId)).transpose()?;

@@ -225,6 +225,13 @@ fn set_parameter(config: &mut ClusterConfig, setting: &str) -> anyhow::Result<()
 }
 
 fn add_replicas(config: &mut ClusterConfig, hosts: &[String], first_port: Option<u16>) -> anyhow::Result<()> {
+    let replica_count = config.coordinators.len() + hosts.len();
+    ensure!(
+        replica_count % 2 == 1,
+        "the cluster would have {replica_count} replicas, which tolerate no more failures than {}, and it cannot shrink; \
+         name one more host, or one fewer",
+        replica_count - 1
+    );
     for (host, offset) in hosts.iter().zip((0u32..).step_by(3)) {
         let first_port = first_port.map(|port| u16::try_from(u32::from(port) + offset + 2).map(|port| port - 2));
         config.coordinators.push(config.coordinators[0].clone());

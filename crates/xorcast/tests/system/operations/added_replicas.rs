@@ -32,6 +32,7 @@ async fn added_replicas_get_the_state_and_the_phones_and_outlast_the_first() {
         xorcast phase live
         expect_error 'cannot add a replica in the phase live' xorcast config add-replicas 127.0.0.2 127.0.0.3
         xorcast phase closed
+        expect_error 'would have 2 replicas' xorcast config add-replicas 127.0.0.2
         expect_error twice xorcast config add-replicas 127.0.0.2 127.0.0.2
         xorcast config add-replicas 127.0.0.2 127.0.0.3 | grep -x 'Start replica 2 on 127.0.0.3 with the new cluster.toml.'
         start_new_replicas 1

@@ -21,7 +21,9 @@ async fn file_url_pipe_and_request_body_give_one_clip_with_generated_files() {
     let video = std::fs::read(&path).unwrap();
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let variables = format!("url=http://{}; cp {} file.mp4", listener.local_addr().unwrap(), path.display());
-    tokio::spawn(axum::serve(listener, axum::Router::new().route("/url.mp4", get(async || video))).into_future());
+    let page = axum::response::Html("<p>Sign in</p>");
+    let router = axum::Router::new().route("/url.mp4", get(async || video)).route("/share", get(async move || page));
+    tokio::spawn(axum::serve(listener, router).into_future());
     let script = r#"
         print_result() { "$@" > result.json; echo "RESULT $(tr -d '\n' < result.json)"; }
         upload() { curl -sS --fail-with-body --cacert ca.pem -H "Authorization: Bearer $(cat secrets/editor.token)" -T $1 "${origin_urls[1]}/v1/publications/$2"; }
@@ -41,6 +43,11 @@ async fn file_url_pipe_and_request_body_give_one_clip_with_generated_files() {
         expect_error 'pass --id' xorcast clip publish - < file.mp4
         expect_error 'cannot read standard input' xorcast clip replace pipe - < cut.mp4
         expect_error '404 Not Found' xorcast clip publish $url/missing.mp4
+        expect_error "$url/share: the response is a web page" xorcast clip publish $url/share
+        upload file.mp4 'late?expires_at=2999-01-01T00:00+02:00' 2>&1 | grep 'write + as %2B'
+        call_api --no-fail -X PUT -d @file.mp4 ${origin_urls[0]}/v1/publications/form | grep 'with `curl -T`'
+        call_api --no-fail -d text ${origin_urls[0]}/v1/publications/post | grep 'expected PUT'
+        call_api --no-fail -T file.de.srt ${replica_urls[0]}/v1/publications/replica | grep "an origin's http_address"
         print_result xorcast clip list --json
 
         start_phone --no-radio

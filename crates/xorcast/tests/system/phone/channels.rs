@@ -29,6 +29,8 @@ async fn full_channel_refuses_the_phones_of_every_cell_until_one_roams() -> Resu
     let api = &cluster.operator.api;
     assert!(cluster.setup.config.radios.is_empty());
     cluster.operator.publish_clips([generate_clip("goal", 0)]).await?;
+    let error = api.import_seats(b"seat,cell,chanel\nA,0,7\n").await.map(drop).unwrap_err();
+    assert!(error.to_string().contains("rename it to channel"), "{error}");
     api.import_seats(b"seat,cell,channel\nA,0,7\nB,1,7\nC,1,\n").await?;
     let mut filled_phone = cluster.start_phone(xorcast_harness::PhoneOptions::new(PhoneId(3), 10_000_000)).await?;
     let has_cache_hits = async || Ok(api.get_readiness().await?.cells[0].cache_hit_share == Some(1.0));
