@@ -133,7 +133,9 @@ mod tests {
     #[test]
     fn only_a_phone_skips_unknown_keys_tables_and_schemes() {
         let config = ClusterConfig { replicas_per_phone: Some(2), ..generate_config(3, 2) };
-        let text = config.to_toml().replace("\"coded\"", "\"later\"").replace("]\n", "]\nlater = [1, 2]\n");
+        let extend_table =
+            |line: &str| format!("{line}\n{}", if line.starts_with('[') { "later = [1, 2]\n" } else { "" });
+        let text: String = config.to_toml().replace("\"coded\"", "\"later\"").lines().map(extend_table).collect();
         let text = format!("later = true\n{text}\n[[access_points]]\nrate = 1.5\n");
         assert_eq!(ClusterConfig::parse_for_phone(&text).unwrap(), config);
         assert!(ClusterConfig::parse(&text).is_err());
