@@ -18,6 +18,8 @@ use crate::{DownloadError, OriginIndex, Output};
 const MAX_OPEN_FETCHES: usize = 256;
 /// A takeover cancels a rescue only if its pieces take the link for at most this long.
 const MAX_DISCARDED_LINK_TIME: Duration = Duration::from_millis(100);
+/// A phone is distant if its round trip exceeds the venue's by this much.
+const MIN_DISTANT_DELAY: Duration = Duration::from_millis(250);
 
 impl Phone {
     pub fn handle_origin_response(
@@ -109,15 +111,21 @@ impl Phone {
         }
     }
 
+    /// A distant phone's link counts as slow until it is measured, which takes several round trips.
+    pub(super) fn is_distant(&self) -> bool {
+        self.link.extra_delay >= MIN_DISTANT_DELAY
+    }
+
     /// Cancels the grants that a new planner does not know. A slow link keeps its rescues, because their pieces are in
     /// transit and would occupy it anyway. The reports list those as held, so that the planner grants others.
     pub(super) fn end_former_grants(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {
-        let max_count = self.count_link_pieces(MAX_DISCARDED_LINK_TIME).unwrap_or(u32::MAX) as usize;
+        let max_count = self.count_link_pieces(MAX_DISCARDED_LINK_TIME);
+        let is_distant = self.is_distant();
         let contents = Vec::from_iter(self.downloads.iter().map(|download| download.content));
         self.fetcher.inherit_fetches(|fetch| {
-            fetch.get_grant().is_some_and(|grant| grant.priority == Priority::Rescue)
-                && fetch.list_remaining_pieces().len() > max_count
-                && contents.contains(&fetch.content)
+            let is_rescue = fetch.get_grant().is_some_and(|grant| grant.priority == Priority::Rescue);
+            let is_long = |max_count| is_rescue && fetch.list_remaining_pieces().len() > max_count as usize;
+            max_count.map_or(is_distant, is_long) && contents.contains(&fetch.content)
         });
         self.cancel_fetches(now, |fetch| fetch.get_grant().is_some(), outputs);
     }

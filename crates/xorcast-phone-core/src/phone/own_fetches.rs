@@ -75,8 +75,7 @@ impl Phone {
         let window = segments.map(|(_, segment)| segment.get_origin_deficit()).sum::<u32>().min(OVERDUE_WINDOW_PIECES);
         let window_bytes = u64::from(window) * self.config.geometry.piece_bytes();
         let is_supplied = self.config.can_origin_supply(window_bytes, MAX_OVERDUE_WINDOW_TIME);
-        // A distant phone's silence can be its round trip, and its link is likely to be slow.
-        let unmeasured_window = if self.link.extra_delay >= PLANNER_TIMEOUT / 2 { 2 } else { u32::MAX };
+        let unmeasured_window = if self.is_distant() { 2 } else { u32::MAX };
         if is_supplied { window.min(link_window.unwrap_or(unmeasured_window)) } else { 0 }
     }
 
