@@ -360,11 +360,16 @@ fn list_origin_work(
 /// Offers each measured link all that the bus has no time for. The link's window limits the grants, so it carries more
 /// than the share that the schedule counts on. `schedule` and `works` are in deadline order.
 fn add_undeliverable_work<'a>(works: &mut Vec<OriginWork>, schedule: impl Iterator<Item = (&'a Work, &'a Demand)>) {
-    let mut position = 0;
+    let (mut position, mut late_count) = (0, 0.0);
     for (work, demand) in schedule {
         let part = Part::from(demand);
         position += works[position..].iter().take_while(|other| other.part == part).count();
-        let added_count = work.overflow_count - count_deliverable_overflow((work, demand));
+        let deliverable_count = count_deliverable_overflow((work, demand));
+        // What no link carries stays on the bus, and takes the airtime that `schedule` has given to later demands.
+        let is_displaced =
+            late_count >= 1.0 && work.bus_slack < 0.0 && demand.is_link_measured && demand.link_deficit > 0.0;
+        late_count += work.overflow_count - deliverable_count;
+        let added_count = if is_displaced { demand.bus_piece_count } else { work.overflow_count } - deliverable_count;
         if added_count < 1.0 || !demand.is_reachable {
             continue;
         }
