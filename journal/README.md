@@ -15,14 +15,12 @@ The testers' scripts that these files mention are not in the repository.
 - [Requests that are accepted during the fill in `placement` can be late](bugs/fills-delay-accepted-requests.md)
 - [A seek in an MPEG-TS clip with open groups of pictures hangs](bugs/open-gop-seek-hangs.md)
 - [A phone's own fill makes its accepted request late](bugs/own-fill-delays-request.md)
-- [Relays with slow transmitters make requests late](bugs/relay-with-slow-radio.md)
 - [Slow and damaged storage can still be accepted as a cache hit](bugs/slow-cache-check-without-readmission.md)
 - [A few fast measurements let a burst overbook the bus](bugs/first-measurements-overbook-bus.md)
 - [On unequal links, a cell's fault can make requests late](bugs/slow-links-with-cell-fault.md)
 - [With a small quota, a season ends with fewer rebuildable clips than a fresh venue has](bugs/small-quota-season-loses-coverage.md)
 - [Phones that resume reading together get their buffered data above the cap](bugs/stalled-readers-exceed-cap.md)
 - [Requests are late when stalls coincide with a sharer loss at its limit](bugs/stalls-with-tolerated-sharer-loss.md)
-- [The planner kept ordering a clip's only holder, whose frames reached nobody](bugs/unheard-sender-keeps-orders.md)
 - [A phone without a radio is accepted before its link is measured](bugs/unmeasured-link-without-radio.md)
 - [A cache that is not verified within 2.8 s counts as intact](bugs/unverified-cache-counts-as-intact.md)
 
@@ -41,6 +39,9 @@ The manual states these, and their tests keep their assertions.
 
 ## Fixed
 
+- [Relays with slow transmitters make requests late](bugs/relay-with-slow-radio.md)
+- [The planner kept ordering a clip's only holder, whose frames reached nobody](bugs/unheard-sender-keeps-orders.md)
+- [A phone on a very slow link downloaded from both origins at once](bugs/slow-link-fails-over-for-ever.md)
 - [A play's refused resumption ended the response of an accepted request](bugs/refused-play-ends-shared-response.md)
 - [A wipe of the wrong directory deleted the user's files](bugs/wipe-deletes-other-directory.md)
 - [Overdue requests of slow phones make every cell refuse](bugs/overdue-request-blocks-admission.md)

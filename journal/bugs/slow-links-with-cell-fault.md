@@ -36,6 +36,8 @@ A pause of all sharers within the stall tolerance is no loss, and a handshake co
 | 48 pieces that a phone fetched without a planner blocked 0.5 Mbit/s for 25 s | That window lasts a second of the link |
 | A probe of 8 pieces took 9 s at 0.2 Mbit/s | It has 3 |
 | After the loss of a radio, an unmeasured link still got whole segments as preemptible work | It gets its window |
+| Late work that no link carried took the airtime of later requests, whose links stayed idle | They are offered their whole remainder |
+| A takeover cancelled the first pieces of a distant, unmeasured link | It keeps them |
 | A distant phone's probes expired during its handshake | They last that much longer |
 | A phone's later request fetched its shortfall ahead of the earlier one | Relays fetch it, unless the link carries both |
 | Suspended apps counted as already lost, so nothing was reserved for a mass opt-out | [The loss applies to running apps](../links.md#the-second-loss-account) |
