@@ -321,7 +321,10 @@ fn stall_reserve_costs_a_saturated_origin_no_requests() {
 #[test]
 #[should_panic(expected = "known bug: overloaded workloads miss their target shares")]
 fn saturated_origin_meets_its_first_floor_without_the_stall_reserve() {
-    assert_target_share([remove_stall_reserve(build_saturated_origin_workload(4391))], 0.37);
+    let workload = remove_stall_reserve(build_saturated_origin_workload(4391));
+    let reports = assert_promises_and_share(&workload, Scheme::Coded, 12, 0.25, 4391);
+    let served_share = compute_mean(&reports, |report| report.figures.served_share);
+    assert!(served_share > 0.37, "known bug: overloaded workloads miss their target shares: {served_share}");
 }
 
 #[test]
