@@ -27,8 +27,9 @@ missing pieces. On an idle TCP connection each also gets an acknowledgment of it
 | --- | --- | --- | --- | --- | --- | --- |
 | a19ecb09 | 47,665 | 12,419 | 7,785 | 67,869 | 723 | 3.2 s |
 | With the changes | 17,370 | 6,646 | 2,127 | 26,143 | 116 | 2.0 s |
+| The same, restored, on a busier machine | 23,841 | about 0 | 5,287 | 28,702 | 134 | 2.2 s |
 
-In both, all 702 storing phones recorded the highlight, as in the simulator. The packets are 39%, so **the goal is not met**. The remaining connections are the relays'. What remains is about 24 segments per storing phone, half of them
+In the first two, all 702 storing phones recorded the highlight, as in the simulator. The packets are 39%, so **the goal is not met**. The remaining connections are the relays'. What remains is about 24 segments per storing phone, half of them
 acknowledgments. Sending the withdrawal, the permission and the reports as datagrams would by arithmetic reach a quarter; they already tolerate loss.
 A fifth also needs an eviction that covers several highlights. Loopback sends an assignment of 5 kB as one segment, which an MTU of 1,500 would not.
 

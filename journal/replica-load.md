@@ -47,6 +47,8 @@ costs startup, and a lower factor costs served share. So the default is unchange
 | 0.4 | 150 ms | 483; 84.8%; 0.31 s | 445; 67.2%; 0.32 s |
 | 0, which searches only pairs | 150 ms | 337; 79.5%; 0.33 s | 410; 65.1%; 0.33 s |
 
+The last step loses five points for few orders, and a saturated cell used to stay there. The effort now falls below 0.4 only as far as originals are shed.
+
 | Not built | Why |
 | --- | --- |
 | Orders on the radio | Every sharer would wake for every round: 14,000 wakeups a second in a cell instead of 1,000 |
@@ -86,6 +88,10 @@ Two reference cells, with their 2,000 phones, on real processes. One run each, o
 | 0.4.0 | 84.1%; 914 ms/s; 84 ms/s, 1,570 wakeups/s | 83.6%; 0.21 s |
 | d54ec849 | 84.4%; 1,062 ms/s; 222 ms/s, 5,650 wakeups/s | 72.6%; 0.24 s |
 | With long rounds and proportional shedding; the host was about half as fast | | 78.9%; 0.56 s |
+| With the lookahead and the timer of 2 s, before the least effort of 0.4; equally slow | 80.3%; 865 ms/s; 140 ms/s, 3,670 wakeups/s | 74.2%; 0.61 s |
+
+The last run on 4 cores had the same decisions as d54ec849, except from 30 to 36 s, when phones reported their planner as unresponsive. I suspect a stall of the shared machine, but did not show it.
+Its planners took 179 ms/s and woke 1,310 times a second, against 186 and 1,820 with 0.4.0. **The replicas' CPU time per cell is not halved**: 157 ms/s against 148, with the archives' pulls that 0.4.0 lacks.
 
 So the gap is real, but only where phones and replicas share saturated cores. The phones' whole increase is their idle cost: two more wakeups a second each. Those are the timer of 1 s that detects a
 suspension, for which tokio's timer wheel wakes twice. The extra load made rounds late, and the old rule shed originals. The timer now has 2 s.

@@ -16,6 +16,8 @@ use xorcast_proto::Timestamp;
 
 /// The effort falls after a round whose delay exceeds this share of its slack, and rises below half of this.
 const MAX_SLACK_SHARE: f64 = 0.6;
+/// The least effort while no original is shed. A lower one loses most XORs of three, and saves little CPU time.
+const MIN_USEFUL_EFFORT: f64 = 0.4;
 /// A replica with a round that is this late tells its peers that it is overloaded.
 const REPORTED_ROUND_DELAY: Duration = Duration::from_millis(90);
 const WINDOW_DURATION: Duration = Duration::from_millis(500);
@@ -66,7 +68,7 @@ impl LoadControl {
         self.has_overload_evidence |= delay > REPORTED_ROUND_DELAY;
         let max_delay = get_round_duration(self.search_effort).mul_f64(MAX_SLACK_SHARE);
         if delay > max_delay {
-            self.search_effort *= 0.85;
+            self.search_effort = (0.85 * self.search_effort).max(MIN_USEFUL_EFFORT * (1.0 - self.shed_share));
         } else if delay < max_delay / 2 {
             self.search_effort = (self.search_effort + 0.02).min(1.0);
         }
@@ -133,18 +135,19 @@ mod tests {
         {
             run_rounds(&mut control, |_| to_duration(delay_ms));
             assert_eq!((control.shed_share, control.refused_share), expected_shares, "{delay_ms} ms");
-            assert!(control.search_effort < 0.01, "{}", control.search_effort);
+            let excess_effort = control.search_effort - MIN_USEFUL_EFFORT * (1.0 - control.shed_share);
+            assert!(excess_effort.abs() < 0.01, "{}", control.search_effort);
         }
         (0..2).for_each(|_| run_rounds(&mut control, |_| Duration::ZERO));
         assert_eq!((control.search_effort, control.shed_share, control.refused_share), (1.0, 0.0, 0.0));
     }
 
     #[test]
-    fn severe_cpu_shortage_reduces_the_search_until_rounds_are_timely() {
+    fn severe_cpu_shortage_reduces_the_search_until_the_lookahead_suffices() {
         let mut control = LoadControl::new();
-        run_rounds(&mut control, |effort| to_duration(360).mul_f64(effort));
-        assert!((0.125..=0.25).contains(&control.search_effort), "{}", control.search_effort);
-        assert_eq!(control.refused_share, 0.0);
+        (0..3).for_each(|_| run_rounds(&mut control, |effort| to_duration(360).mul_f64(effort)));
+        assert_eq!((control.search_effort, control.shed_share, control.refused_share), (MIN_USEFUL_EFFORT, 0.0, 0.0));
+        assert!(!control.lookahead.is_zero());
     }
 
     #[test]
