@@ -16,6 +16,7 @@ Suspicions of independent model testers and developers that no test has confirme
 | Phones | Swift's `fetchClip` and `openStream` cannot be cancelled, because UniFFI forwards no cancellation. After repeated restarts, phones once stayed off one replica for over 20 s. A torn `index.copy` may block an eviction on a full disk |
 | Origins | An upload reserves its `Content-Length` at once. `status` can miss that all phones are cut off from one origin, and small clips take longer at long round trips than with 0.4.0 ([measurements](reproductions.md)) |
 | API | A client that trickles a body holds its memory. |
+| Upgrades | `scripts/check-upgrade` builds both executables from one source, so it [misses a new required field](season-walkthrough.md#findings). It should start from the last release |
 | Tests | Only a tester's script covers the coordinator's detection of a lost phone connection. No test covers the timer that retries a failed compaction |
 | Busy hosts | On busy cores, a tester saw a refusal after 3.04 s, and orders up to 1.2 s after an opt-out. None was traced |
 | Takeovers | A slow replica no longer blocks phones' reports of a planner, which weakens the guard against repeated takeovers. That was not run at full scale |

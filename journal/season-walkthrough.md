@@ -9,6 +9,7 @@ mistakes that such users make. Three clusters of real processes ran in one netwo
 | --- | --- |
 | Upgrade from 0.4.0 by the changelog | Clips, phase and caches remained. An old app got "the client has protocol version 4 and the server has 5" |
 | Replacing each server's executable in `live`, while 4 phones fetched cached clips | 7,200 of 7,200 fetches succeeded, the slowest in 0.36 s. The load ended before the last two replicas, because of finding 3 |
+| The same between two later builds, while 3 phones each fetched a clip that had just been replaced | 638 of 638 had the new bytes, the slowest in 0.40 s, although finding 12 split the replicas |
 | One address | A phone in a second namespace fetched through nginx on port 443, and through tinyproxy with a password. After two wrong `config advertise`, restarted phones still connected |
 | Offline plays | In `closed`, without replicas, and without any server. A known takedown and a passed expiry were refused, also by a restarted phone. An unknown takedown played, with its confirmation |
 | Embargo and expiry | Both took effect within the 2 s between probes. The title was in no file of the phone before or after |
@@ -17,6 +18,8 @@ mistakes that such users make. Three clusters of real processes ran in one netwo
 | Dashboard and fan page in Chromium | Publishing, retitling, a takedown, phases, a match's figures, the sharing switch and both notices. HTML in a title stayed text |
 | Growth to three replicas; Prometheus 2.42 | State was kept, and a misspelled host refused. `XorcastAllReplicasDown` fired, and ended with the outage |
 | A venue without a radio | Five requests of 24 MB on one channel of 100 Mbit/s took 9.7 to 10.3 s, which is its rate |
+
+Not tried: `UpgradeRequired`, because all executables had one version number; five replicas; the 180 days' expiry; the bindings.
 
 ## Findings
 
@@ -33,6 +36,7 @@ mistakes that such users make. Three clusters of real processes ran in one netwo
 | 9 | The column `expiry_date` | A warning, and no expiry | An error, as for `valid_from`, `valid_until` and two others |
 | 10 | The manual's `config nginx >> nginx.conf`, repeated after a move as it said | nginx rejected the second `stream` block | A runbook with an included file |
 | 11 | Undocumented: versions and revisions jump after growth; `--subtitles` replaces all languages; `advertise` resets an omitted list; no proxy for loopback or SOCKS | Each needed a guess | Documented |
+| 12 | An upgrade between two other development builds | Old and new replicas exchanged no heartbeats, whose required fields had changed. `status --wait` refused to continue, as it should | Open, and harmless before a release. As in finding 3, `scripts/check-upgrade` cannot see it, because both of its executables come from one source. It should start from the last release |
 
 ## Left as it is
 
