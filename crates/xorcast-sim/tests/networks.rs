@@ -24,7 +24,7 @@ fn simulate_venue(options: &GeneratorOptions, scheme: Scheme) -> Figures {
 fn requests_for_the_origin_do_not_keep_many_small_cells_from_their_buses() {
     let options = build_options(100, 40, 400.0);
     let [coded, origin] = [Scheme::Coded, Scheme::Origin].map(|scheme| simulate_venue(&options, scheme).served_share);
-    assert!(coded > origin + 0.15, "coded serves {coded}, and origin {origin}");
+    assert!(coded > origin + 0.23, "coded serves {coded}, and origin {origin}");
 }
 
 #[test]
