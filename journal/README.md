@@ -6,6 +6,7 @@ The testers' scripts that these files mention are not in the repository.
 
 ## Open
 
+- [Without a radio, many clips start late while the origin or a channel is nearly full](bugs/wifi-startup-under-load.md)
 - [A play needs the rest of its clip after 18.2 s, and can do worse than a request](bugs/plays-need-last-segment-early.md)
 - [Two plays of an unplaced clip are late behind a small origin](bugs/late-plays-of-unplaced-clip.md)
 - [A replica at its file limit can starve distant phones](bugs/displacement-starves-distant-phones.md)

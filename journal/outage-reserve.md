@@ -39,6 +39,21 @@ Served %, seed 8801, 0.25 Mbit/s of origin per phone.
 | 40 x 100, 400 Mbit/s | 76.3 | | 78.2 | |
 | 20 x 1,000, 1,600 Mbit/s | 86.3 | | 86.3 | |
 
+`scripts/sweep-venues` with seed 9101 gave these served percentages as `coded` / `multicast`. `origin` serves 33, and 37 with 10 cells. The 1,000 cells ran only `coded`.
+
+| Cells x phones | 24 Mbit/s | 54 | 100 | 200 | 400 | 1,600 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 10 x 40 | **30 / 30** | **33 / 33** | 45 / 45 | 63 / 63 | 65 / 65 | 65 / 65 |
+| 100 x 40 | 33 / 33 | 38 / 39 | 51.1 / 51 | 57 / 57 | 61.6 / 62 | 65 / 65 |
+| 1,000 x 40 | | | **48.6** | | 60.4 | |
+| 40 x 100 | 33 / 33 | 38 / 38 | 46 / 46 | 61 / 59 | 79 / 78 | 84 / 84 |
+| 20 x 200 | 34 / 34 | 37 / 37 | 42 / 42 | 51 / 51 | 72 / 66 | 100 / 100 |
+| 16 x 250 | 34 / 34 | 36 / 36 | 40 / 40 | 50 / 49 | 68 / 63 | 100 / 100 |
+| 4 x 1,000 | 33 / 33 | | 35 / 36 | | 49 / 44 | |
+
+The script fails on the bold figures. The origin of 10 x 40 carries one original at a time, and a radio brings the reserve for moves, which then refuses it: `tolerated_moving_share = 0`
+gives 35 instead of 30. With 20 such cells the gap is 1.3 points over three seeds. 1,000 cells at 100 Mbit/s serve 2.5 points less than 100, whose sampling error is 1.3; that was not traced.
+
 ## What failed
 
 - In a stored workload of 4 cells with one outage, claims served 50 of 145 requests instead of 53. Ignoring claims that exceed the cap did not change that.

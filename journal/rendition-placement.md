@@ -25,6 +25,15 @@ Seed 8801, low renditions of 1/8, no radio and no channel limit. The origin's ca
 | 40 | Originals book at most 40% | 40.6 | 100 | 100 | 0.17 |
 | 40 | At most 24% | 39.9 | 100 | 100 | 0.15 |
 
+With channels, as in the preset `wifi` (200 phones per 100 Mbit/s, seeds 9101 and 9102), and the final constants:
+
+| Origin, Gbit/s | Phones | Original, % | Played, % | Started within 1 s, % | Startup p99, s |
+| --- | --- | --- | --- | --- | --- |
+| 10 | 40,000 | 0 | 99.4 | 78 | 12.5 |
+| 12 | 4,000 | 0.5 | 99.8 | 96 | 5.9 |
+| 12, channels of 200 Mbit/s | 4,000 | 0.6 | 100 | 100 | 0.21 |
+| 40 | 4,000 | 27 | 99.9 | 88 | 10.4 |
+
 With 250 phones per cell on 24 Mbit/s, 99.9% play and 2.7% get the original, instead of 80% and 25%.
 
 ## Wrong guesses
@@ -36,3 +45,18 @@ With 250 phones per cell on 24 Mbit/s, 99.9% play and 2.7% get the original, ins
 
 At 10 Gbit/s the uncached low renditions need 11 Gbit/s for 90 s. They play only because the backlog may reach the deadline, so each original at the start costs eight plays at the end. The
 allocation tells admission that load, because the measured arrivals show a burst a second too late, when the originals have filled the origin.
+
+## Open
+
+- **The startup p99 misses 1 s on channels of 100 Mbit/s** ([bug](bugs/wifi-startup-under-load.md)).
+- With a radio, low renditions always get their spread copies first. If they are so large that the bus cannot deliver any, that plays less than no radio does (0% and 7% with originals of 9 GB).
+
+## `xorcast plan --seats`
+
+It simulates a sample instead of using the allocation's model, whose constants only rank allocations. 40,000 seats with 200 channels take 80 s of CPU time. Played / original / started, in %:
+
+| Deployment | `plan` | A larger simulation with seed 9103 | Its phones |
+| --- | --- | --- | --- |
+| Wi-Fi alone | 98 / 0 / 72 | 98.3 / 0 / 75.0 | 20,000 |
+| Origin inside the venue | 99 / 19 / 94 | 99.9 / 17.2 / 93.4 | 20,000 |
+| Broadcast radio | 100 / 78 / 100 | 100 / 80.3 / 99.9 | 8,000 |
