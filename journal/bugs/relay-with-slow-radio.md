@@ -13,7 +13,8 @@ The different relays changed the later admissions, and 62 of 158 requests were s
 The change was dropped. A fix needs a signal that separates the two cases, and must also stop counting on the pieces that such a relay holds.
 
 **Fix.** The signal is in the piece sets, which say which sender's transmissions have arrived (`receptions.rs`). After 32 missed pieces without a heard one, a relay gets the backoff, and others fetch its pieces.
-A receiver counts only while it hears some sender. A suspended relay is treated the same, but only if it had pieces on order. The tester's script was not run again.
+A receiver counts only while it hears some sender, and a round only if the radio has sent a part of it. Without the second condition, a stall of the radio replaced four healthy relays,
+and the stored workload `origin-restores-reserve-1000834` had late requests in 5 of 8 seeds instead of 2. A suspended relay is treated the same, but only if it had pieces on order. The tester's script was not run again.
 
 **Test.** `relays_with_slow_transmitters_make_no_request_late` (xorcast-planner) was the expected failure.
 Since relays are chosen by their links, 12 faulty phones among 1,000 are rarely chosen, so the test has 200.

@@ -48,6 +48,8 @@ struct Round {
     sample_count: usize,
     unanswered: ArrayVec<PhoneId, SAMPLES_PER_ROUND>,
     confirmed_at: Option<Timestamp>,
+    /// Whether one of its own samples has left the radio.
+    has_sent_sample: bool,
     has_dropped_sample: bool,
     is_overdue: bool,
 }
@@ -186,6 +188,7 @@ impl BusClock {
             sample_count: sampled.len(),
             unanswered: sampled,
             confirmed_at: None,
+            has_sent_sample: false,
             has_dropped_sample: false,
             is_overdue: false,
         });
@@ -195,6 +198,11 @@ impl BusClock {
     /// Returns the recent round that has `tag`.
     pub fn resolve_tag(&self, tag: RoundTag) -> Option<RoundIndex> {
         self.find_position(tag).map(|position| self.rounds[position].index)
+    }
+
+    /// Returns whether the radio is known to have sent a part of the recent round `index`.
+    pub fn is_round_sent(&self, index: RoundIndex) -> bool {
+        self.find_position(RoundTag(index as u16)).is_some_and(|position| self.rounds[position].has_sent_sample)
     }
 
     fn find_position(&self, tag: RoundTag) -> Option<usize> {
@@ -228,7 +236,7 @@ impl BusClock {
         }
         match outcome {
             OrderOutcome::Sent | OrderOutcome::Delayed => {
-                round.confirmed_at = Some(now);
+                (round.confirmed_at, round.has_sent_sample) = (Some(now), true);
                 // A stall or an outage has ended, or the bus has become slow. The first two are likelier. The third
                 // drops frames again, and is then measured, because the bus no longer counts as healthy.
                 if let Some((started_at, speed)) = self.interruption.take() {

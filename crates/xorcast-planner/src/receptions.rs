@@ -1,7 +1,8 @@
 //! Finds the relays whose frames do not arrive, from the piece sets that their receivers report.
 //!
 //! A relay can keep its lease while its transmitter is slow or unheard. It is the only source of its pieces, so the
-//! requests would wait for it. A receiver counts only while it hears other senders, because a failed radio is no relay's fault.
+//! requests would wait for it. A failed radio is no relay's fault, so a receiver counts only while it hears some
+//! sender, and a round only if the radio has sent a part of it.
 
 use std::time::Duration;
 

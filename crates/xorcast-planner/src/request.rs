@@ -510,10 +510,11 @@ impl Request {
                 ordered_count += round.audible_count;
                 holder_count += round.holder_count;
             }
+            let is_sampled = round.index >= self.first_sampled_round && clock.is_round_sent(round.index);
             for (segment, useful_count) in self.segments.iter_mut().zip(round.useful_counts) {
                 segment.unsettled_count -= useful_count;
                 let settled = self.in_flight_pieces.drain(..useful_count as usize);
-                self.receptions.transmissions.extend(settled.filter(|_| round.index >= self.first_sampled_round));
+                self.receptions.transmissions.extend(settled.filter(|_| is_sampled));
             }
         }
         self.segments.iter_mut().for_each(|segment| segment.in_flight_count = segment.unsettled_count.into());
