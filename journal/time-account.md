@@ -180,3 +180,18 @@ xorcast workload generate --preset crowd --suspended-share 0.65 --min-suspension
 | 24 origins are a load of their own | Before the match, each replica received 8,900 packets a second. The fill needs that many, but a venue's halftime does not |
 
 `check` also reported 74 orders and 10 transmissions after an opt-out. It attributes all transmissions and 45 of the orders to a late replay or a host's stall; I did not trace the other 29.
+
+### Second run, at commit f8b10073
+
+The same files, with 12 origins of 8 cores. A busy thread now plans several rounds per turn, refuses only after 0.7 s of standing delay, and hands over no cell to an
+overloaded peer. **It was worse: 31.0% served against 59.3% simulated, and 74.3% played.** 7,189 refusals were `Overloaded`, and 2,164 `Unavailable`; 258 requests were late and 22 unfinished.
+The median decision took 0.75 s. No host was starved as before, and no placement was forgotten.
+
+All five replicas were overloaded from 1 to about 65 s. Their planners got 37% of the machine, which is 0.075 cores per cell. The tunnel took 17%, the hosts lost 7 to 23%, and a fifth was idle.
+The simulator's planners need 0.04 cores per cell as a mean over the burst, on a faster processor and without any I/O. So these replicas are just too small, and the
+system collapses instead of degrading: the refusals came in waves of 6, 56, 25, 50, 9 and 16% per 10 s. The phones' CPU time fell by 40% without the lookups.
+
+### Question for two further runs
+
+Is the replicas' CPU time the only limit at this size? Replicas of 8 cores answer that, and a power loss of the leader at 45 s leaves the first 45 s for the comparison.
+The reference venue with 40,000 phones and a power loss has not run since 0.3.0, and needs 40 hosts.
