@@ -57,6 +57,12 @@ what remained of it still covered the others.
 | The repetitions that only a flow's worst receiver needs come last | 99 to 100 (two cases) | 36.4 |
 | **The same, also in the pass for what the links cannot carry** | | 93.7, as in release 0.4.0 |
 
+### Turnarounds
+
+A sender holds fewer pieces of a shorter segment, so plain multicast changed senders more often. The stored workload `small-cell-409087` has a turnaround of 300 µs.
+Over nine origin caps from 192 to 208 Mbit/s, it served 36.3% with release 0.4.0, 36.4% with five segments and 35.3% with eight. The round's senders now also send
+their pieces of the request's other late segments, which gives 36.3%.
+
 ### Stored clips
 
 A stored clip would need a new encoding, and so a refill, to get these segments. An overloaded `demo` cell with clips of 96 s, mean of three seeds:

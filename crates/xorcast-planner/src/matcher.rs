@@ -214,7 +214,14 @@ impl Matcher {
     /// Returns up to `limit` plain transmissions for `target`, from few senders, and from those in `preferred` first.
     ///
     /// It prefers pieces that the clip's other requesters also lack, then pieces that no XOR partner holds.
-    pub fn match_plain(&mut self, cell: &Cell, target: Part, limit: usize, preferred: &[u64]) -> Vec<Match> {
+    pub fn match_plain(
+        &mut self,
+        cell: &Cell,
+        target: Part,
+        limit: usize,
+        preferred: &[u64],
+        may_add_sender: bool,
+    ) -> Vec<Match> {
         let Request { clip: clip_slot, ref unsent, .. } = cell.requests[target.request];
         let (clip, set) = (&cell.clips[clip_slot], &mut self.terms[0].pieces);
         bits::assign_intersection(set, &[&clip.available, unsent, unsent, clip.segments.get_mask(target.segment)]);
@@ -239,6 +246,7 @@ impl Matcher {
             // Only the holders include the pieces that a phone has fetched under grants.
             let (sender, mut first_piece) = match preferred_senders.next() {
                 Some(sender) => (sender, None),
+                None if !may_add_sender => break,
                 None => {
                     let Some(piece) = bits::iterate(set).next() else { break };
                     bits::assign(&mut self.phone_set, clip.get_holders(piece as PieceIndex));
