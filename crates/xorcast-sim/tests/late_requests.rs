@@ -8,7 +8,7 @@ use xorcast_proto::Scheme;
 use xorcast_sim::simulate_without_files;
 use xorcast_workload::{DEFAULT_SCALE, Promise, Workload};
 
-use self::support::{SEED_COUNT, assert_promises_and_share};
+use self::support::{SEED_COUNT, assert_promises_and_share, compute_mean};
 
 const SMALL_CELL_SEEDS: [u64; 4] = [60120, 300115, 409087, 409162];
 
@@ -46,10 +46,23 @@ fn departure_of_the_last_relay_makes_no_request_late() {
 /// The origin of seed 300115 needs 40 s for a clip, so with the reserve it accepts no request that could be checked.
 #[test]
 fn outage_reserve_covers_a_small_cell_that_loses_most_of_its_sharers() {
-    [(60120, 0.2), (409087, 0.35), (409162, 0.35)].into_par_iter().for_each(|(seed, min_served_share)| {
+    [(60120, 0.2), (409162, 0.35)].into_par_iter().for_each(|(seed, min_served_share)| {
         let workload = load_workload(&format!("small-cell-{seed}"), &["tolerated_cell_outages=1".to_owned()]);
         assert_promises_and_share(&workload, Scheme::Coded, SEED_COUNT, min_served_share, seed);
     });
+}
+
+/// This bus has no loss, so the seed varies almost nothing, whereas one admission at the origin's limit moves the
+/// served share by 3 points. The runs therefore differ in the origin's cap, by up to 4%.
+#[test]
+fn outage_reserve_covers_a_small_cell_with_a_long_turnaround() {
+    let simulate_cap = |step: u32| {
+        let overrides = ["tolerated_cell_outages=1".to_owned(), format!("origin_mbit_s={}", 192 + 2 * step)];
+        assert_promises_and_share(&load_workload("small-cell-409087", &overrides), Scheme::Coded, 1, 0.0, step)
+    };
+    let reports: Vec<_> = (0..9).into_par_iter().flat_map(simulate_cap).collect();
+    let served_share = compute_mean(&reports, |report| report.figures.served_share);
+    assert!(served_share > 0.35, "served {served_share}; expected more than 0.35");
 }
 
 #[test]
