@@ -57,6 +57,9 @@ what remained of it still covered the others.
 | The repetitions that only a flow's worst receiver needs come last | 99 to 100 (two cases) | 36.4 |
 | **The same, also in the pass for what the links cannot carry** | | 93.7, as in release 0.4.0 |
 
+Applied to every shared flow, that order let `crowd-on-lossy-bus` accept one more request for a large clip, which displaced small ones: 29.8% served
+against 32.3%, and 3.9% of the bytes against 2.9%. It is therefore limited to flows with three expected receivers or more.
+
 ### Turnarounds
 
 A sender holds fewer pieces of a shorter segment, so plain multicast changed senders more often. The stored workload `small-cell-409087` has a turnaround of 300 µs.
