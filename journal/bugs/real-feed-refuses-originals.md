@@ -16,3 +16,18 @@ several times as many requests open, each with up to 8 segments, and the simulat
 
 **Open**, and without a test, because it needs 1,000 real phones. The shed share was not recorded. Next: repeat the run with a release
 build on idle cores, read the replicas' logs, and profile a round with 400 open plays.
+
+## Runs with release builds
+
+Both had the replicas, the origin and 1,000 phones on 6 cores of a host with a load average of 60 to 400.
+
+| Build | Smooth; watched | Simulated, a similar build | Plays mostly by XOR | Replicas' CPU; their wait for it | Phones' CPU; their wait |
+| --- | --- | --- | --- | --- | --- |
+| Five segments | 72.9%; 98.8% | 76.5% (another seed) | 61.5% | 59 s; 34 s | 131 s; 673 s |
+| Eight segments, a limited search, and longer rounds when short of CPU | 65.3%; 88.6% | 81 to 83% | 34.9% | 60 s; 81 s | 133 s; 1,199 s |
+
+The missing model is the planner's CPU. Its thread used half a core in both runs, and in the second the replicas reported overload from about 25 s on. A planner
+that is late reduces its search, so the gain from XORs falls under plays that it has already accepted, and those stall. In the first run, all but one of the 13 stalls were
+at 18.2 s. The simulator's planner is never late.
+
+Next: give the replicas cores of their own in this comparison, and make the ranking of groups incremental. It is a quarter of the planner's time, with the limited search too.
