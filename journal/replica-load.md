@@ -79,6 +79,32 @@ From 4 to 6 s, 93% of the requests were refused, and those refusals still took 0
 These were found from one run's records and profile, and were not measured separately. A replica's process spent a tenth of its time in `malloc` and page faults. Another allocator was not tried, because
 the same executable runs the harness's 1,000 phones per host.
 
+### The second run was no better
+
+With all of those, at f8b10073 and with 12 origins, the venue served 31.0% against 59.3%, and played 74.3%. That is below both earlier runs, of which the first had no links and lacked its 17 worst hosts.
+
+| Requests of | Median decision | Originals | Low renditions | `Overloaded` | Timed out |
+| --- | --- | --- | --- | --- | --- |
+| 1 to 8 s | 0.35 to 0.55 s | 18% | 77% | 4% | 1% |
+| 8 to 12 s | 0.7 to 1.5 s | 10% | 49% | 31% | 9% |
+| 12 to 16 s | 0.8 s | 0% | 6% | 92% | 2% |
+| 16 to 20 s | 0.65 s | 47% | 45% | 4% | 5% |
+
+The cycle repeats after 20 s. The refusals follow waits above 700 ms and are then fast, so they are the load control's; no counter was recorded that proves it. What the run shows:
+
+- **The queue grows even with few originals, and drains only when requests are refused.** So a low rendition costs the replica nearly what an original does, and shedding originals loses served share for little relief.
+- The machines were full: 38% user, 35% kernel, 10 to 26% stolen, 14% idle. The planners got 1.5 cores for 160 requests a second, or 9 ms per request, with everything that it causes. Orders were down to 250 to 430 a second per cell, yet a replica still sent 50,000 packets.
+- The profile is flat again. Its top is the admission: `get_record` for every phone of a new clip, `schedule_bus` and `compute_schedule`.
+- Waits above 500 ms add load: each waiting phone sends its standby five reports a second, and a request that times out has had its admission for nothing.
+- The origins received 35 to 40 MB/s, also before the halftime. If that is their archives, the log has 3 MB/s, which only the highlights' withdrawals and placement reports can explain.
+
+Next, in this order. None is built, because two changes of the controller without a reproduction have already failed:
+
+1. Reproduce it with two `crowd` cells with links and highlights, and replicas limited to 0.075 cores per cell. Record the replicas' metrics in large runs, above all the messages by kind.
+2. Refuse a request by its own wait, near 400 ms, instead of a random share that follows the median a second late. That refuses only the excess, and keeps the wait below the phones' timeout.
+3. Make the admission cheap: read a cell's records of a clip from one array, and keep a clip's holders for a while after its last request.
+4. Defer withdrawals and placement reports during a burst.
+
 ## The gap to 0.4.0
 
 Two reference cells, with their 2,000 phones, on real processes. One run each, on a machine whose other cores were saturated.
@@ -91,7 +117,7 @@ Two reference cells, with their 2,000 phones, on real processes. One run each, o
 | With the lookahead and the timer of 2 s, before the least effort of 0.4; equally slow | 80.3%; 865 ms/s; 140 ms/s, 3,670 wakeups/s | 74.2%; 0.61 s |
 
 The last run on 4 cores had the same decisions as d54ec849, except from 30 to 36 s, when phones reported their planner as unresponsive. I suspect a stall of the shared machine, but did not show it.
-Its planners took 179 ms/s and woke 1,310 times a second, against 186 and 1,820 with 0.4.0. **The replicas' CPU time per cell is not halved**: 157 ms/s against 148, with the archives' pulls that 0.4.0 lacks.
+A repetition served 83.6%. Their planners took 179 and 193 ms/s and woke 1,310 and 1,630 times a second, against 186 and 1,820 with 0.4.0. **The replicas' CPU time per cell is not halved**: 157 and 165 ms/s against 148, with the archives' pulls that 0.4.0 lacks.
 
 So the gap is real, but only where phones and replicas share saturated cores. The phones' whole increase is their idle cost: two more wakeups a second each. Those are the timer of 1 s that detects a
 suspension, for which tokio's timer wheel wakes twice. The extra load made rounds late, and the old rule shed originals. The timer now has 2 s.
@@ -101,6 +127,7 @@ suspension, for which tokio's timer wheel wakes twice. The extra load made round
 45,000 running phones with two connections each are 18,000 on each of five replicas. A takeover needs the sharers and the requesters, and nothing from the others. Above three quarters of its limit, a standby
 therefore closes those others for 10 minutes. They return with a request, when they start to share, or when their planner's connection ends. By arithmetic, that leaves 15,300 connections with 70% sharers.
 A failed replica adds only its own 2,700 phones that do not share, over four replicas: 16,000. Its sharers are connected already, and open no further standby.
+The second large run had more: each replica's host had 15,500 to 16,000 sockets at 12 s, and 17,800 to 20,400 at 40 s. Suspended sharers stay for 22 s, which the arithmetic ignores. No replica failed in that run.
 
 | Option | Verdict |
 | --- | --- |
