@@ -58,7 +58,7 @@ struct ChannelState {
 
 impl ChannelState {
     fn remove_expired(&mut self, now: Timestamp) {
-        while self.samples.pop_front_if(|sample| now - sample.received_at >= SAMPLE_WINDOW).is_some() {}
+        while self.samples.pop_front_if(|sample| now - sample.received_at > SAMPLE_WINDOW).is_some() {}
         self.estimate.take_if(|&mut (_, expires_at)| expires_at <= now);
         self.lowest_estimate.take_if(|&mut (_, expires_at)| expires_at <= now);
     }
