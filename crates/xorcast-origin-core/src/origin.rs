@@ -161,6 +161,7 @@ impl<S: PieceSource> Origin<S> {
             next_source_poll: now,
             config,
         };
+        origin.queue.sendable.channel_bytes_per_second = origin.config.channel_bytes_per_second.unwrap_or_default();
         origin.update_limiters(now);
         origin.base_limiter.take_over();
         origin

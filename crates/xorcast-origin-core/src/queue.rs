@@ -31,6 +31,13 @@ pub(crate) enum Entry<C> {
 }
 
 impl<C: ClipPieces> Entry<C> {
+    fn count_unsent_bytes(&self) -> u64 {
+        match self {
+            Self::Loading(_) => 0,
+            Self::Ready(transfer) => transfer.count_unsent_bytes(),
+        }
+    }
+
     fn get_priority(&self) -> Priority {
         match self {
             Self::Loading(fetch) => fetch.permission.priority,
@@ -99,7 +106,7 @@ impl<C: ClipPieces> TransferQueue<C> {
         match rank {
             None => _ = self.loading.insert(key),
             Some(_) if self.window_bytes.is_some_and(|window_bytes| state.unflushed_bytes >= window_bytes) => {}
-            Some(rank) => self.sendable.insert(rank, key),
+            Some(rank) => self.sendable.insert(rank, key, entry.count_unsent_bytes()),
         }
         state.entries.insert(key.1, (rank, entry));
     }
@@ -121,7 +128,11 @@ impl<C: ClipPieces> TransferQueue<C> {
     /// Moves the connection's current and future transfers to `channel`.
     pub fn set_channel(&mut self, connection: ConnectionId, channel: Option<ChannelId>) {
         let entries = self.connections.get(&connection).into_iter().flat_map(|state| &state.entries);
-        self.sendable.set_channel(connection, channel, entries.filter_map(|(&id, (rank, _))| Some(((*rank)?, id))));
+        self.sendable.set_channel(
+            connection,
+            channel,
+            entries.filter_map(|(&id, (rank, entry))| Some(((*rank)?, id, entry.count_unsent_bytes()))),
+        );
     }
 
     pub fn get_entry(&mut self, key: FetchKey) -> Option<&mut Entry<C>> {
@@ -138,7 +149,7 @@ impl<C: ClipPieces> TransferQueue<C> {
 
     pub fn get_sendable_transfer(&self, key: FetchKey) -> Option<&Transfer<C>> {
         match self.connections.get(&key.0)?.entries.get(&key.1)? {
-            (Some(rank), Entry::Ready(transfer)) if self.sendable.get_ready().contains_key(rank) => Some(transfer),
+            (Some(rank), Entry::Ready(transfer)) if self.sendable.is_ready(*rank, key.0) => Some(transfer),
             _ => None,
         }
     }
@@ -224,8 +235,9 @@ impl<C: ClipPieces> TransferQueue<C> {
         let was_blocked = state.unflushed_bytes >= window_bytes;
         state.unflushed_bytes = state.unflushed_bytes.saturating_sub(byte_count);
         if was_blocked && state.unflushed_bytes < window_bytes {
-            let ranked_keys = state.entries.iter().filter_map(|(&id, (rank, _))| Some(((*rank)?, (connection, id))));
-            ranked_keys.for_each(|(rank, key)| self.sendable.insert(rank, key));
+            for (&id, (rank, entry)) in &state.entries {
+                rank.inspect(|&rank| self.sendable.insert(rank, (connection, id), entry.count_unsent_bytes()));
+            }
         }
         if state.entries.is_empty() && state.unflushed_bytes == 0 {
             self.connections.remove(&connection);

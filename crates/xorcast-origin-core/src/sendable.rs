@@ -3,6 +3,7 @@
 //! A channel divides its rate equally among the phones that are receiving, whatever their deadlines. So the origin keeps
 //! the channel's queue itself: it offers only the channel's first transfer, and none until the previous chunk has had
 //! its airtime. Each channel then serves priorities and deadlines in order, also for the phones of different cells.
+//! At the cap, a channel's first transfer ranks by the time at which the channel must start to meet all its deadlines.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -20,7 +21,10 @@ pub(crate) const UNKNOWN_CHANNEL: ChannelId = ChannelId(u64::MAX);
 
 #[derive(Default)]
 struct ChannelQueue {
-    transfers: BTreeMap<Rank, FetchKey>,
+    /// Each with the bytes that it had when it became sendable.
+    transfers: BTreeMap<Rank, (FetchKey, u64)>,
+    /// The first transfer's key in [`SendableTransfers::ready`], if it is there.
+    ready_rank: Option<Rank>,
     /// When the last chunk has had its airtime.
     busy_until: Option<Timestamp>,
     is_paused: bool,
@@ -31,14 +35,26 @@ struct ChannelQueue {
 }
 
 impl ChannelQueue {
-    fn get_ready_transfer(&self) -> Option<(Rank, FetchKey)> {
-        let is_ready = |&(&(priority, ..), _): &(&Rank, _)| priority < Priority::Fill || self.fill_delay.is_zero();
-        self.transfers.first_key_value().filter(|_| !self.is_paused).filter(is_ready).map(|(&rank, &key)| (rank, key))
+    fn get_ready_transfer(&self, bytes_per_second: f64) -> Option<(Rank, FetchKey)> {
+        let (&(priority, deadline, tiebreaker, sequence), &(key, _)) = self.transfers.first_key_value()?;
+        if self.is_paused || (priority == Priority::Fill && !self.fill_delay.is_zero()) {
+            return None;
+        }
+        let (mut start, mut total_bytes) = (deadline, 0);
+        for (&(_, deadline, ..), (_, byte_count)) in
+            self.transfers.iter().take_while(|(rank, _)| rank.0 == Priority::Rescue)
+        {
+            total_bytes += byte_count;
+            start = start.min(deadline - Duration::from_secs_f64(total_bytes as f64 / bytes_per_second.max(1.0)));
+        }
+        Some(((priority, start, tiebreaker, sequence), key))
     }
 }
 
 #[derive(Default)]
 pub(crate) struct SendableTransfers {
+    /// The configured rate.
+    pub channel_bytes_per_second: f64,
     /// Those on no channel, and the first of each channel that is not paused.
     ready: BTreeMap<Rank, FetchKey>,
     connection_channels: FxHashMap<ConnectionId, ChannelId>,
@@ -56,31 +72,46 @@ impl SendableTransfers {
         self.connection_channels.get(&connection).copied()
     }
 
-    pub fn insert(&mut self, rank: Rank, key: FetchKey) {
-        self.update_transfers(key.0, |transfers| transfers.insert(rank, key));
+    pub fn is_ready(&self, rank: Rank, connection: ConnectionId) -> bool {
+        let is_first =
+            |queue: &ChannelQueue| queue.ready_rank.is_some() && queue.transfers.keys().next() == Some(&rank);
+        match self.get_channel(connection) {
+            Some(channel) => self.channels.get(&channel).is_some_and(is_first),
+            None => self.ready.contains_key(&rank),
+        }
+    }
+
+    pub fn insert(&mut self, rank: Rank, key: FetchKey, byte_count: u64) {
+        match self.get_channel(key.0) {
+            Some(channel) => _ = self.update_channel(channel, |queue| queue.transfers.insert(rank, (key, byte_count))),
+            None => _ = self.ready.insert(rank, key),
+        }
     }
 
     /// Returns whether the transfer was sendable.
     pub fn remove(&mut self, rank: Rank, connection: ConnectionId) -> bool {
-        self.update_transfers(connection, |transfers| transfers.remove(&rank)).is_some()
+        match self.get_channel(connection) {
+            Some(channel) => self.update_channel(channel, |queue| queue.transfers.remove(&rank)).is_some(),
+            None => self.ready.remove(&rank).is_some(),
+        }
     }
 
-    /// `transfers` are those of `connection`, whether sendable or not.
+    /// `transfers` are those of `connection`, whether sendable or not, with their unsent bytes.
     pub fn set_channel(
         &mut self,
         connection: ConnectionId,
         channel: Option<ChannelId>,
-        transfers: impl Iterator<Item = (Rank, FetchId)>,
+        transfers: impl Iterator<Item = (Rank, FetchId, u64)>,
     ) {
         if self.get_channel(connection) == channel {
             return;
         }
-        let moved_transfers = Vec::from_iter(transfers.filter(|&(rank, _)| self.remove(rank, connection)));
+        let moved_transfers = Vec::from_iter(transfers.filter(|&(rank, ..)| self.remove(rank, connection)));
         match channel {
             Some(channel) => self.connection_channels.insert(connection, channel),
             None => self.connection_channels.remove(&connection),
         };
-        moved_transfers.into_iter().for_each(|(rank, id)| self.insert(rank, (connection, id)));
+        moved_transfers.into_iter().for_each(|(rank, id, byte_count)| self.insert(rank, (connection, id), byte_count));
     }
 
     /// Pauses `channel`, which must not be paused, for the `airtime` of a chunk that is sent at `now`.
@@ -130,22 +161,13 @@ impl SendableTransfers {
         self.channels.iter().filter(move |(_, queue)| is_backlogged(queue)).map(|(&channel, _)| channel)
     }
 
-    fn update_transfers<T>(
-        &mut self,
-        connection: ConnectionId,
-        change: impl FnOnce(&mut BTreeMap<Rank, FetchKey>) -> T,
-    ) -> T {
-        match self.get_channel(connection) {
-            Some(channel) => self.update_channel(channel, |queue| change(&mut queue.transfers)),
-            None => change(&mut self.ready),
-        }
-    }
-
     fn update_channel<T>(&mut self, channel: ChannelId, change: impl FnOnce(&mut ChannelQueue) -> T) -> T {
         let queue = self.channels.entry(channel).or_default();
-        queue.get_ready_transfer().inspect(|(rank, _)| _ = self.ready.remove(rank));
+        queue.ready_rank.inspect(|rank| _ = self.ready.remove(rank));
         let result = change(queue);
-        self.ready.extend(queue.get_ready_transfer());
+        let transfer = queue.get_ready_transfer(self.channel_bytes_per_second);
+        queue.ready_rank = transfer.map(|(rank, _)| rank);
+        self.ready.extend(transfer);
         if queue.transfers.is_empty() && !queue.is_paused && queue.fill_delay.is_zero() {
             self.channels.remove(&channel);
         }

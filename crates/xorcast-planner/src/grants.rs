@@ -290,7 +290,7 @@ impl GrantIssuer {
         let expires_at = due_at.clamp(now + PREEMPTIBLE_LIFETIME / 2, now + PREEMPTIBLE_LIFETIME);
         let (priority, deadline) = match work.class {
             // Its link needs the time after the grant for the remaining pieces.
-            Class::Deadline if work.is_link_bound && !cell.is_channel_bound(phone, work.time_left_s) => {
+            Class::Deadline if work.is_link_bound && !cell.is_channel_bound(slot, work.time_left_s) => {
                 let (remaining_count, time_left_s) = (cell.requests[slot].sum_remaining(), work.time_left_s.max(0.0));
                 let link_time_s = cell.get_link(phone).piece_rate.map_or(time_left_s, |rate| remaining_count / rate);
                 (Priority::Rescue, request_deadline - Duration::from_secs_f64(link_time_s.min(time_left_s)))

@@ -58,7 +58,7 @@ impl VenueState {
         let create_cell = |index| CellReadiness {
             cell: CellId(index),
             enrolled_phone_count: 0,
-            cache_hit_share: (parameters.bus_mbit_s == 0.0).then_some(0.0),
+            cache_hit_share: (!parameters.has_radio_in(CellId(index))).then_some(0.0),
             at_forecast_refusals: Coverage::default(),
             at_tolerated_refusals: Coverage::default(),
         };

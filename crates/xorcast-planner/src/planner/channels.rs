@@ -158,12 +158,17 @@ impl Planner {
 }
 
 impl Cell {
-    /// Returns whether the tight channel of `phone`, rather than its own link, limits work that is due in `time_left_s`.
-    pub fn is_channel_bound(&self, phone: PhoneSlot, time_left_s: f64) -> bool {
-        let piece_rate =
-            to_bytes_per_second(self.parameters.channel_mbit_s) / self.parameters.geometry.piece_bytes() as f64;
-        self.is_channel_tight(phone, time_left_s)
-            && self.get_link(phone).piece_rate.is_none_or(|link_rate| link_rate >= SLOW_LINK_SHARE * piece_rate)
+    /// Returns whether the grants of request `slot` that are due in `time_left_s` rank by their deadline, because its
+    /// tight channel orders them. A request that is long, or whose link is slow or unmeasured, ranks by its latest start.
+    pub fn is_channel_bound(&self, slot: RequestSlot, time_left_s: f64) -> bool {
+        let (request, piece_bytes) = (&self.requests[slot], self.parameters.geometry.piece_bytes() as f64);
+        let piece_rate = to_bytes_per_second(self.parameters.channel_mbit_s) / piece_bytes;
+        self.is_channel_tight(request.phone, time_left_s)
+            && request.sum_remaining() <= piece_rate * MIN_SLACK.as_secs_f64()
+            && self
+                .get_link(request.phone)
+                .piece_rate
+                .is_some_and(|link_rate| link_rate >= SLOW_LINK_SHARE * piece_rate)
     }
 
     /// Returns whether the channel of `phone` must not idle, or serve a later deadline, before one in `time_left_s`.

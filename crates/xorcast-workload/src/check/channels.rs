@@ -1,7 +1,9 @@
 //! The Wi-Fi channels: their rate caps, and the late requests that no order of service could have saved.
 
+use std::time::Duration;
+
 use rustc_hash::FxHashMap;
-use xorcast_proto::{ChannelId, to_bytes_per_second};
+use xorcast_proto::{ChannelId, list_segment_end_times, to_bytes_per_second};
 
 use super::links::{MAX_BURST_S, list_first_times};
 use super::requests::RequestSummary;
@@ -15,8 +17,6 @@ const MOVE_TOLERANCE_S: f64 = 0.25;
 const FINAL_RESERVE_S: f64 = 2.0;
 /// The time step of the ideal schedule.
 const STEP_S: f64 = 0.02;
-/// The bytes of a play are due in this many equal parts.
-const PLAY_PART_COUNT: u32 = 8;
 
 /// Origin bytes that one phone receives between two times.
 #[derive(Clone, Copy)]
@@ -136,15 +136,22 @@ impl ChannelOverloads {
             }
             let size_bytes = workload.get_rendition_size(summary.clip, record.rendition) as f64;
             let received_share = (bytes.cache + bytes.origin + bytes.xor + bytes.plain) as f64 / size_bytes;
-            let part_count = if summary.play.is_some() { PLAY_PART_COUNT } else { 1 };
-            let part_s = received_share * workload.clips[summary.clip].duration_s / f64::from(part_count);
-            transfers.extend((0..part_count).map(|index| Transfer {
-                phone,
-                start_s,
-                due_s: start_s + scenario.deadline_s + f64::from(index) * part_s - reserve_s,
-                byte_count: bytes.origin as f64 / f64::from(part_count),
-                is_ordered: workload.phones[phone].reports_channel,
-            }));
+            // A segment of a play is readable only as a whole.
+            let duration = Duration::from_secs_f64(workload.clips[summary.clip].duration_s);
+            let end_times = if summary.play.is_some() { list_segment_end_times(duration).to_vec() } else { Vec::new() };
+            let (received_s, mut position_s) = (received_share * duration.as_secs_f64(), 0.0);
+            for end_s in
+                end_times.iter().map(Duration::as_secs_f64).filter(|&end_s| end_s < received_s).chain([received_s])
+            {
+                transfers.push(Transfer {
+                    phone,
+                    start_s,
+                    due_s: start_s + scenario.deadline_s + position_s - reserve_s,
+                    byte_count: bytes.origin as f64 * (end_s - position_s) / received_s,
+                    is_ordered: workload.phones[phone].reports_channel,
+                });
+                position_s = end_s;
+            }
             let channels = &history.phones[phone];
             for time_s in channels.list_change_times().filter(|time_s| (start_s..end_s).contains(time_s)) {
                 let cause = "a phone has roamed to it with an open request";
