@@ -1,0 +1,52 @@
+# Wi-Fi channels as a resource
+
+**Problem.** A stadium without a broadcast radio has channels of about 100 Mbit/s that 40 to 200 phones share. Admission took the air for free. A replay of its accepted
+downloads through one queue per channel had 12 to 23% of them late. [The manual](../docs/wifi.md) has the rules; this file has the reasons.
+
+**Roofline.** An original takes a channel of 100 Mbit/s for 12 s, and the time budget leaves 14.85 s. With 200 phones, the channel carries 8.7 originals in the 105 s of a burst, which is
+11.6% of its 75 requests. The rest are cache hits, so placement decides the first target, and the channel's utilization the last few points.
+
+## Where the channel is scheduled
+
+| Option | Verdict |
+| --- | --- |
+| Planners pace their grants so that the rates add up | Not built. A channel divides its rate equally, so one greedy grant takes half from a request that needs 80%. With roaming, most channels have phones of several cells, whose planners hear of each other only through commits. |
+| One planner owns each channel | Not built. It needs a second ownership protocol, and grants that cross planners. |
+| **The origin paces each channel** | Built. It already orders all grants by priority and deadline, sees every cell's phones, and also serves a phone that has no planner. It offers only a channel's first transfer, so a chunk costs two tree operations. |
+
+The origin's queue alone was not enough. Each step below came from a failing simulation:
+
+1. **Planners issue deadline work at an even pace, and players get the idle time.** On a channel that admission has filled, that used the slack of the early deadlines for late ones. Two channels of two cells
+   each, with three times their load, finished requests after up to 20.9 s, and a lone original used 87% of its channel. Now a deadline with under 4 s of slack in the ledger is *tight*, and its work is
+   granted at once. The same channels then complete one clip every 2.07 s, in deadline order, where the rate allows 2.0 s. Making all work tight would queue a new low rendition behind every earlier one.
+2. **Two origins on one channel share it equally, and each measures the other as competing traffic.** Phones of a channel therefore choose their origin by the channel. That broke in three ways: a
+   roaming phone kept its old origin (late by 1.5 s), a stall of the phone looked like a silent origin (4 late in one random seed), and after a restart the new phones returned while the old ones stayed (late by 0.6 s).
+   Now fetches move with the phone, any response of the channel's origin ends a failover, and one fetch a second tries it.
+3. **Fills.** Sixteen phones that could not tell their channel filled without a limit, and six requests were unfinished after 900 s. Limiting those fills only while the origin served requests failed, because the
+   second origin served none. Fills to unknown channels now share a tenth of one channel's rate, which makes live fills slow for phones on a mobile network. Other fills use half of their channel, because their phones measure nothing.
+4. **Framing at `--scale`.** A chunk of 20 ms was one piece of 640 bytes on a slow scaled channel, with 7% framing, and keepalives took 5% more. Chunks now have at least 4 kB, and the pace and the claims count keepalives.
+5. **The cap and a channel in series.** At a busy cap, deadline order starts a request too late if it needs most of its channel's time. A long request ranks by its latest start, and so does a channel's first transfer, for
+   the bytes that wait behind it. A constant advance for all tight grants was rejected on paper: it would starve a phone's own final fetch.
+
+## The ledger
+
+The origin ledger holds one total per cell, which a successor has to estimate and reserve. A channel's ledger holds one claim per request instead. A takeover then changes nothing, a roaming phone moves one entry, and the commit runs
+the same deadline test for any number of cells. A stale claim only overstates. An admission carries the fresh claims of its own cell's requests on the channel, so the reports, which need a change of 0.5 s of airtime, matter only to other cells.
+
+**No reserve covers roaming with originals.** Two originals that have started within 4.75 s of each other need more than 20 s on one channel of 100 Mbit/s. Reserving for that refuses every original. The reserve is therefore
+`tolerated_moving_share` of the rate and the time for takeovers, about 4 s, which holds two or three low renditions. `check` runs an ideal schedule to tell an impossible deadline from a missed one.
+
+## Measuring the rate
+
+| Signal | Verdict |
+| --- | --- |
+| The origin's unflushed bytes | Not built. Socket buffers hold seconds of a scaled channel. |
+| The highest rate that a recent phone has measured | Not built. Four slow links would slow a fast channel, so slow phones would harm others. |
+| The sum of the phones' rates | Not built. It is right during congestion, and n times too high once pacing has ended it. |
+| **A phone falls below its own best while another one receives** | Built. Independent slow links are steady, so only a shared limit does that. The sum of the received bytes is then the goodput. |
+
+The first version raised the estimate by 25% with each faster report. A real rate limiter passes a chunk as one burst, so on real processes the estimate kept returning to the configured rate: with three of four channels halved, 6 of 33 downloads were
+late. A report above 1.5 times the configured rate now raises it by 2%, and admission uses the lowest estimate of 8 s. A channel with one download at a time is never measured; its phones' links are.
+
+## Results
+
