@@ -97,3 +97,21 @@ fn random_schedules_on_channels_keep_the_promises() {
         }
     });
 }
+
+#[test]
+#[should_panic(expected = "known bug: late on a channel")]
+fn play_on_a_contended_channel_is_on_time() {
+    let options = GeneratorOptions::from_seeded_preset(Preset::RandomChannels, 138);
+    if let Some(report) = test_fault_schedule(&options, true).unwrap() {
+        panic!("known bug: late on a channel:\n{report}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: slow startup without a radio")]
+fn low_renditions_start_within_a_second_at_a_saturated_origin() {
+    let options =
+        GeneratorOptions { cell_count: 1, origin_mbit_s: Some(250.0), ..GeneratorOptions::from_preset(Preset::Wifi) };
+    let startup_p99_s = simulate_schedule(&options).unwrap().figures.startup_p99_s;
+    assert!(startup_p99_s <= 1.0, "known bug: slow startup without a radio: p99 {startup_p99_s} s");
+}
