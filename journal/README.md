@@ -6,6 +6,8 @@ The testers' scripts that these files mention are not in the repository.
 
 ## Open
 
+- [Requests are late on a channel that other traffic or unknown phones use](bugs/late-on-slowed-or-unknown-channel.md)
+- [Without a radio, requests on Wi-Fi channels can be late at a saturated origin](bugs/late-requests-on-channels-at-saturated-origin.md)
 - [Without a radio, many clips start late while the origin or a channel is nearly full](bugs/wifi-startup-under-load.md)
 - [A play needs the rest of its clip after 18.2 s, and can do worse than a request](bugs/plays-need-last-segment-early.md)
 - [Two plays of an unplaced clip are late behind a small origin](bugs/late-plays-of-unplaced-clip.md)

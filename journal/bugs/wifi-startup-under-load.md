@@ -1,6 +1,6 @@
 # Without a radio, many clips start late while the origin or a channel is nearly full
 
-State: open. No test; `xorcast workload generate --preset wifi` and `xorcast simulate` show it.
+State: open. `low_renditions_start_within_a_second_at_a_saturated_origin` (xorcast-sim) is expected to fail.
 
 99.4% of the preset's requests play, but only 78% start within 1 s, and the p99 is 12.5 s ([figures](../rendition-placement.md)).
 
@@ -10,3 +10,6 @@ State: open. No test; `xorcast workload generate --preset wifi` and `xorcast sim
   Issuing them without the headroom would, by calculation, postpone that only to 56%, and would spend the slack for faults. 12 Gbit/s removes this cause.
 - **The channels.** With that origin, channels of 100 Mbit/s still give a p99 of 5.9 s at a mean load of 55%, and channels of 200 Mbit/s give 0.2 s. Roaming is not the cause. This was not traced.
   A guess: phones that share a channel measure slow links, so their grants become link-bound deadline grants, which precede a newer request's first segment.
+
+**Probable fix.** `is_starting_playback` issues a first segment ahead of the pace only to a phone that the bus reaches, and only at an origin with slack. Without a radio, first segments need that too, and a
+rank before older deadlines at the origin. Admission must then reserve their bytes in every earlier deadline.
