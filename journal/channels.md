@@ -50,3 +50,22 @@ late. A report above 1.5 times the configured rate now raises it by 2%, and admi
 
 ## Results
 
+The simulator ran `xorcast workload generate --preset wifi --seed SEED` with the options below, on seeds that no tuning used. In that preset, 20% of the phones roam.
+
+| Network | Options | Seeds | Target | Result | Late |
+| --- | --- | --- | --- | --- | --- |
+| 200 phones per 100 Mbit/s, low renditions | `--origin-mbit-s 10000` | 9104, 9105 | 99% play, startup p99 1 s | 99.6 and 98.6% play, p99 12.3 and 12.4 s | 0 |
+| The same with 4 cells | `--cells 4 --origin-mbit-s 1000` | 9101 to 9103 | | 99.6, 98.7 and 95.6% play | 0 |
+| 200 phones per 100 Mbit/s, originals | `--cells 4 --low-rendition-ratio 0 --origin-mbit-s 100000 --cellular-share 0` | 9101 to 9103 | 35% served | 37.3, 36.7 and 34.5% | 2 |
+| 40 phones per 100 Mbit/s | Those and `--channel-size 40` | 9101 to 9103 | 52% | 58.9, 59.5 and 55.9% | 3 |
+| 40 phones per 200 Mbit/s | Those and `--channel-mbit-s 200` | 9101 to 9103 | 85% | 88.7, 89.1 and 87.3% | 1 |
+
+The six late requests took up to 23.2 s. `check` attributes them to a phone that roamed into a full channel with an open original. The startup is a [known issue](bugs/wifi-startup-under-load.md).
+
+**Real processes.** `xorcast run` put 300 phones behind three shared links of 50 Mbit/s, without a radio process:
+
+```sh
+xorcast workload generate --output venue --preset wifi --seed 9102 --cells 2 --cell-size 150 --channel-size 100 --channel-mbit-s 50 --clips 100 --storage-mb 250 --origin-mbit-s 300
+```
+
+Of 113 requests, 99.1% played, 3.5% got the original, 79.6% started within 1 s, and none was late. The simulator had the same shares, and a startup p99 of 8.9 s against 9.2 s.
