@@ -69,3 +69,6 @@ xorcast workload generate --output venue --preset wifi --seed 9102 --cells 2 --c
 ```
 
 Of 113 requests, 99.1% played, 3.5% got the original, 79.6% started within 1 s, and none was late. The simulator had the same shares, and a startup p99 of 8.9 s against 9.2 s.
+
+With `--seed 9103 --channel-size 50 --channel-mbit-s 200 --contended-share 0.5 --contended-mbit-s 100 --origin-mbit-s 3000 --low-rendition-ratio 0` instead, other traffic halves about half of the channels. Real processes
+served 73.5% and the simulator 74.3%. One real request was late by 0.25 s, on a channel that had slowed after its acceptance.
