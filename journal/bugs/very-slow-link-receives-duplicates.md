@@ -11,12 +11,12 @@ scripts/check-faults --seed 300 --duration-s 200 --channels --no-radio
 
 | Version | Venue | Late, of the covered requests | Worst |
 | --- | --- | --- | --- |
-| Before the doubling | With a radio, 9 runs on shared cores | 18 of 5,020 | 45 s |
+| Before the doubling | With a radio, 9 runs on shared cores | 19 of 5,020 | 45 s |
 | | With channels, 2 runs on shared cores | 15 of 489 | 97 s |
 | With it | With a radio, 4 runs, 2 of them on private cores | 3 of 1,756 | 26 s |
 | | With channels, 2 runs on private cores | 6 of 820 | 48 s |
 
-The counts include the few late requests on faster links, which may follow from the wasted origin capacity.
+The counts include the few late requests on faster links, which may follow from the wasted origin capacity. Those before the doubling also include 7 plays under an earlier rule, which was too strict after a jump.
 
 **Cause.** A trace of the packets showed 1,166 kB from one origin and 743 kB from the other for a clip of 610 kB, without retransmissions. Presumably one TLS record takes longer than the 0.45 s after which a phone also asks the next origin. The second
 transfer halves the rate of the first, and a cancellation cannot recall what an origin has written.
