@@ -6,6 +6,7 @@ The testers' scripts that these files mention are not in the repository.
 
 ## Open
 
+- [A very slow link is filled with duplicates, and its request is late](bugs/very-slow-link-receives-duplicates.md)
 - [Requests are late on a channel that other traffic or unknown phones use](bugs/late-on-slowed-or-unknown-channel.md)
 - [Without a radio, requests on Wi-Fi channels can be late at a saturated origin](bugs/late-requests-on-channels-at-saturated-origin.md)
 - [Without a radio, many clips start late while the origin or a channel is nearly full](bugs/wifi-startup-under-load.md)
@@ -42,6 +43,8 @@ The manual states these, and their tests keep their assertions.
 
 ## Fixed
 
+- [A delayed publication in one request undid a later takedown](bugs/one-request-publication-undoes-takedown.md)
+- [A publication in one request did not say that it was unconfirmed](bugs/one-request-publication-hides-confirmation.md)
 - [Relays with slow transmitters make requests late](bugs/relay-with-slow-radio.md)
 - [The planner kept ordering a clip's only holder, whose frames reached nobody](bugs/unheard-sender-keeps-orders.md)
 - [A phone on a very slow link downloaded from both origins at once](bugs/slow-link-fails-over-for-ever.md)
