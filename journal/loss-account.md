@@ -71,3 +71,11 @@ leaving. It served 58.5%, so the booked stay is not what binds that reserve.
 | 9302 | 84.9%, 62.0%, 61.4% | 84.9%, 62.8%, 60.2% |
 
 The size factor's gain in four cells did not carry over, and it serves 1 to 2 points fewer bytes. It was not measured alone at this size. The goal of 3 points is missed.
+
+## With up to eight segments
+
+The mass move of 13 cells with the new seed 9406 serves 59.8% with `coded` and 56.0% with `multicast`, in one run each. Nothing was changed for it, so the difference
+to the 2.7 points above can be the seed's.
+
+Four `mixed` cells of 520 to 1,280 phones served 82.1%. The buses of the two large ones were full for 80 to 90 s, and 94% of the refused requests were for clips above
+120 MB. Later playback times for the bytes before 18.2 s changed nothing ([streaming.md](streaming.md#the-part-after-182-s)).

@@ -142,6 +142,13 @@ with plays. In a real `feed` cell the planner's thread used half a core, a quart
 
 The limit is 30,000, which leaves the reference venue's requests their full search.
 
+## Long plays under faults
+
+The `random` presets have plays, but few clips of over 35 s. In 360 seeds of `random` and `random-unplaced` from 930000, every seed was given plays, and two thirds
+of them half or a quarter of the playback rate. Eight failed in the build of that sweep, and seven of those also before the shorter segments. In a later build, one passed, and five had late requests only on links
+that could not replace a lost radio, which is outside the envelope; up to 31 plays were late, because a play stays exposed for longer. Seeds 930071 and 930179 of
+`random-unplaced` each had one further late request or play, which nobody has traced. The presets should draw such playback rates.
+
 ## Left
 
 In that `feed` cell, 73.0% of the taps have a smooth original as requests, so halving the remainder needs 86.5%. The fans watch 32 GB, and the cell delivers 42 GB:
