@@ -47,7 +47,6 @@ The manual states these, and their tests keep their assertions.
 - [A publication in one request did not say that it was unconfirmed](bugs/one-request-publication-hides-confirmation.md)
 - [Relays with slow transmitters make requests late](bugs/relay-with-slow-radio.md)
 - [The planner kept ordering a clip's only holder, whose frames reached nobody](bugs/unheard-sender-keeps-orders.md)
-- [A phone on a very slow link downloaded from both origins at once](bugs/slow-link-fails-over-for-ever.md)
 - [A play's refused resumption ended the response of an accepted request](bugs/refused-play-ends-shared-response.md)
 - [A wipe of the wrong directory deleted the user's files](bugs/wipe-deletes-other-directory.md)
 - [Overdue requests of slow phones make every cell refuse](bugs/overdue-request-blocks-admission.md)

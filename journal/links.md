@@ -125,6 +125,18 @@ So the limit is the coding gain. A transmission has 1.44 terms, because a cell h
 Clips below 100 MB are 90% served, and those above 200 MB 42%. The likely lever is a placement for the measured number of sharers, which was not tried. Seeds differ more than any change: 58 to 71% on unlimited links.
 A run of 20 cells, which has an outage reserve, did not finish for lack of CPU time, so the 59% of 45 cells has no account of its own.
 
+**On a new seed**, 52, with four cells and one simulation each, the startup's gain is smaller. No request was late. Startup is the p99 below 100 ms.
+
+| Links and apps | Served at d54ec849 | Served | Played, before and after | Startup, before and after |
+| --- | --- | --- | --- | --- |
+| `crowd` | 57.5% | 59.5% | 93.7%, 99.8% | 9.5 s, 4.4 s |
+| Unlimited | 62.8% | 63.9% | 99.9%, 99.9% | 2.0 s after |
+| Unlimited, opted out instead of suspended | | 63.6% | 98.7% after | 6.0 s after |
+| 5% slow; the other phones | 62.5% | 61.3% | 99.4%, 99.9% | 5.9 s, 1.4 s |
+
+Suspension costs nothing, but unequal links cost 4.4 points against a target of 3, and slow phones 2.6 against 1. With unequal links, the reserve for a sharer loss refuses 14.5 points instead of 7.0, and
+the price 22.5 instead of 26.5. Such a cell has 14 fewer sharers, because distant phones do not send, which is the probable cause. A timing of their orders that allows for the round trip would recover them.
+
 ## Stress sweeps
 
 `random-links`, on new seeds each time. [The bug's file](bugs/slow-links-with-cell-fault.md) has the causes, of which the checker's explain most of the first step.
@@ -137,8 +149,8 @@ A run of 20 cells, which has an outage reserve, did not finish for lack of CPU t
 | Distrust of the first measurements, and the radio's stall | 300 | 1, since fixed |
 | The same with plays | 120 | 3 |
 
-Those rows used a checker that excused too much. With the repaired one, 9 of 250 new seeds failed; [the fixes since](bugs/slow-links-with-cell-fault.md) have had no full sweep.
-Half of the seeds of every `random` preset now draw links.
+Those rows used a checker that excused too much. With the repaired one, 9 of 250 new seeds failed; after [further fixes](bugs/slow-links-with-cell-fault.md), 3 of 200 others do, and 24 more have late requests that their links excuse.
+Half of the seeds of every `random` preset now draw links, which no sweep of the other presets has tried.
 
 ## Not done
 

@@ -44,3 +44,11 @@ Nine scripts with deadlines also ran once with 0.4.0. Both differences below rem
 - With a round trip of 600 ms, a lone request for 2 MB takes 12.2 to 12.3 s in three runs, instead of 6.1 s. In one run each, 4 MB took 14.3 s instead of 11.1 s, and 20 and 100 MB took as long as before. The cause was not traced.
 
 The two scripts that cut origin 0 off accepted 75 to 82% of their requests in two runs each, against 83 and 88% in one run each with 0.4.0. That may be noise.
+
+## A later run of the scripts for crowds and networks
+
+At f8b10073, on private cores: the scripts for suspended apps, congestion, expired connections, a DNS outage, two address families and snapshots pass.
+
+- `retry_storm` fails, which is a regression. Its median first byte takes 0.55 and 0.68 s in two runs, against a limit of 0.5 s and 0.20 s at d54ec849. No request is late. The cause was not bisected.
+- The setup of `multicast_ignores_interface` fails at both commits: the phone has not joined its group.
+- `pocket_simulation` and `slow_dns_prevents_election` were not run.

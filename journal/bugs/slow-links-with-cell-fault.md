@@ -42,7 +42,8 @@ A pause of all sharers within the stall tolerance is no loss, and a handshake co
 | A phone's later request fetched its shortfall ahead of the earlier one | Relays fetch it, unless the link carries both |
 | Suspended apps counted as already lost, so nothing was reserved for a mass opt-out | [The loss applies to running apps](../links.md#the-second-loss-account) |
 
-**Remainder.** Each traced failure since then has a round trip of 1 s or more. Such a phone needs four round trips to connect and two to report its first measurement, and has 8 pieces on order meanwhile.
+**Remainder.** 3 of the 200 new seeds from 16003000 fail, with one tap each; none was traced. In 16003155, a request on 0.8 Mbit/s is 16 s late although its radio is intact, which is another cause.
+A phone with a round trip of 2 s (15004114) needs four round trips to connect and two to report its first measurement, and has 8 pieces on order meanwhile.
 Connecting at the acceptance, and letting the phone widen its own window, would remove that. [Another cause](first-measurements-overbook-bus.md) needs no fault of the cell.
 
 **Tests** in xorcast-sim. `fault_of_a_cell_makes_no_request_late_on_unequal_links` and `slow_link_stays_busy_after_a_fault_of_its_cell` have four seeds each.

@@ -21,6 +21,6 @@ The counts include the few late requests on faster links, which may follow from 
 **Cause.** A trace of the packets showed 1,166 kB from one origin and 743 kB from the other for a clip of 610 kB, without retransmissions. Presumably one TLS record takes longer than the 0.45 s after which a phone also asks the next origin. The second
 transfer halves the rate of the first, and a cancellation cannot recall what an origin has written.
 
-**First fix.** A response that follows a timeout doubles that timeout.
+**First fix.** On a link that is measured below 1.2 Mbit/s, a response that follows a timeout doubles that timeout, up to 3.6 s, for two minutes (`slow_link_stops_failing_over_once_its_origin_has_answered_late`).
 
 **Remainder.** A late request's link is still saturated with about three times its clip: 811 kB took 104 s at 26 kB/s. Nobody has traced those packets.
