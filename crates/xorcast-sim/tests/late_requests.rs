@@ -65,6 +65,14 @@ fn outage_reserve_covers_a_small_cell_with_a_long_turnaround() {
     assert!(served_share > 0.35, "served {served_share}; expected more than 0.35");
 }
 
+/// journal/bugs/turnaround-cell-misses-floor.md
+#[test]
+#[should_panic(expected = "expected more than 0.35")]
+fn small_cell_with_a_long_turnaround_serves_its_floor_at_its_own_cap() {
+    let workload = load_workload("small-cell-409087", &["tolerated_cell_outages=1".to_owned()]);
+    assert_promises_and_share(&workload, Scheme::Coded, SEED_COUNT, 0.35, 409087);
+}
+
 #[test]
 #[should_panic(expected = "known bug: a small cell")]
 fn small_cell_that_loses_more_than_its_share_of_the_sharers_makes_no_request_late() {
