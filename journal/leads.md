@@ -7,6 +7,8 @@ Suspicions of independent model testers and developers that no test has confirme
 | Area | Suspicion |
 | --- | --- |
 | Stalls | The stored workload `origin-restores-reserve-1000834` has late requests with the scenario seeds 1000838 and 1000839, also at d54ec849. They were not traced |
+| Retries | Under retries at twice the capacity, [the median first byte takes 0.55 to 0.68 s instead of 0.20 s](reproductions.md). The cell also completes 5.2 to 5.6 requests a second instead of 4.2, so a fuller bus may be the cause |
+| Links | In `random-links` 16003155, a request on 0.8 Mbit/s is 16 s late although its radio is intact |
 | Untrusted phones | Multicast senders are unauthenticated, and three colluding reporters exclude an honest sender. A phone can invent requests for the totals |
 | The tutorial | On a loaded machine, `readiness` sometimes reports all three clips as placed, so both tutorial tests fail. The first allocation may depend on whether `clip update` follows the publication within a second |
 | Origins' connections | In one run with 24 origins, placement's relays held three connections per phone. Their open fetches have since been limited, which no large run has checked |
