@@ -15,6 +15,7 @@ scripts/check-faults --seed 300 --duration-s 200 --channels --no-radio
 | | With channels, 2 runs on shared cores | 15 of 489 | 97 s |
 | With it | With a radio, 4 runs, 2 of them on private cores | 3 of 1,756 | 26 s |
 | | With channels, 2 runs on private cores | 6 of 820 | 48 s |
+| | Seed 508 with `--channels --no-radio`, on a later commit | 13 of 337 | 120 s |
 
 The counts include the few late requests on faster links, which may follow from the wasted origin capacity. Those before the doubling also include 7 plays under an earlier rule, which was too strict after a jump.
 
