@@ -60,7 +60,7 @@ The simulator ran `xorcast workload generate --preset wifi --seed SEED` with the
 | 40 phones per 100 Mbit/s | Those and `--channel-size 40` | 9101 to 9103 | 52% | 58.9, 59.5 and 55.9% | 3 |
 | 40 phones per 200 Mbit/s | Those and `--channel-mbit-s 200` | 9101 to 9103 | 85% | 88.7, 89.1 and 87.3% | 1 |
 
-The six late requests took up to 23.2 s. `check` attributes them to a phone that roamed into a full channel with an open original. The startup is a [known issue](bugs/wifi-startup-under-load.md).
+The six late requests took up to 23.2 s. The counts are raw. `check` attributes them to a phone that roamed into a full channel with an open original. The startup is a [known issue](bugs/wifi-startup-under-load.md).
 
 **Real processes.** `xorcast run` put 300 phones behind three shared links of 50 Mbit/s, without a radio process:
 

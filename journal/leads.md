@@ -7,6 +7,9 @@ Suspicions of independent model testers and developers that no test has confirme
 | Area | Suspicion |
 | --- | --- |
 | Stalls | The stored workload `origin-restores-reserve-1000834` has late requests with the scenario seeds 1000838 and 1000839, also at d54ec849. They were not traced |
+| Checking channels | `check` excuses too much. One miss of the ideal schedule, which keeps a margin of 2 s, and any nearby roam excuse every overlapping late request of that channel, even within the reserve for roaming |
+| Checking channels | The ideal schedule now takes a play's bytes as due by segment instead of in 8 equal parts, because only a whole segment is readable. That can excuse more plays, and no test covers its boundary |
+| Checking channels | `check` ignores `cells_without_radio`, so a fault of the bus excuses phones that never had a radio |
 | Retries | Under retries at twice the capacity, [the median first byte takes 0.55 to 0.68 s instead of 0.20 s](reproductions.md). The cell also completes 5.2 to 5.6 requests a second instead of 4.2, so a fuller bus may be the cause |
 | Links | In `random-links` 16003155, a request on 0.8 Mbit/s is 16 s late although its radio is intact |
 | Untrusted phones | Multicast senders are unauthenticated, and three colluding reporters exclude an honest sender. A phone can invent requests for the totals |
