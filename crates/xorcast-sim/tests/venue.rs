@@ -234,7 +234,7 @@ fn workload_with_two_stalls_passes_and_serves_two_fifths_on_average() {
     let simulate_seed = |offset: u64| {
         let mut workload = load_workload(&format!("stress/{TWO_STALLS_NAME}"));
         workload.scenario.seed += offset;
-        assert_promises_and_share(&workload, Scheme::Coded, 1, 0.0, offset)
+        assert_promises_and_share(&workload, Scheme::Coded, 1, if offset == 0 { 0.39 } else { 0.0 }, offset)
     };
     let reports: Vec<_> = (0..16).into_par_iter().flat_map(simulate_seed).collect();
     let served_share = compute_mean(&reports, |report| report.figures.served_share);
