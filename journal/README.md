@@ -6,12 +6,13 @@ The testers' scripts that these files mention are not in the repository.
 
 ## Open
 
+- [A real crowd of 100,000 has late requests, and gets far fewer originals than in the simulator](bugs/full-venue-misses-deadlines.md)
+- [Two venues with long plays have late requests or plays](bugs/late-long-plays.md)
+- [A small cell with a long turnaround misses its floor](bugs/turnaround-cell-misses-floor.md)
 - [A very slow link is filled with duplicates, and its request is late](bugs/very-slow-link-receives-duplicates.md)
 - [Requests are late on a channel that other traffic or unknown phones use](bugs/late-on-slowed-or-unknown-channel.md)
 - [Without a radio, requests on Wi-Fi channels can be late at a saturated origin](bugs/late-requests-on-channels-at-saturated-origin.md)
 - [Without a radio, many clips start late while the origin or a channel is nearly full](bugs/wifi-startup-under-load.md)
-- [A play needs the rest of its clip after 18.2 s, and can do worse than a request](bugs/plays-need-last-segment-early.md)
-- [Two plays of an unplaced clip are late behind a small origin](bugs/late-plays-of-unplaced-clip.md)
 - [A replica at its file limit can starve distant phones](bugs/displacement-starves-distant-phones.md)
 - [A real cell with a feed gave half as many originals as the simulator](bugs/real-feed-refuses-originals.md)
 - [On a medium whose senders take turns, a crowd for one uncached clip is served less](bugs/planner-assumes-fifo-medium.md)
@@ -43,6 +44,8 @@ The manual states these, and their tests keep their assertions.
 
 ## Fixed
 
+- [A play needs the rest of its clip after 18.2 s, and can do worse than a request](bugs/plays-need-last-segment-early.md)
+- [Two plays of an unplaced clip are late behind a small origin](bugs/late-plays-of-unplaced-clip.md)
 - [A delayed publication in one request undid a later takedown](bugs/one-request-publication-undoes-takedown.md)
 - [A publication in one request did not say that it was unconfirmed](bugs/one-request-publication-hides-confirmation.md)
 - [Relays with slow transmitters make requests late](bugs/relay-with-slow-radio.md)

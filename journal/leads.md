@@ -13,7 +13,8 @@ Suspicions of independent model testers and developers that no test has confirme
 | Retries | Under retries at twice the capacity, [the median first byte takes 0.55 to 0.68 s instead of 0.20 s](reproductions.md). The cell also completes 5.2 to 5.6 requests a second instead of 4.2, so a fuller bus may be the cause |
 | Links | In `random-links` 16003155, a request on 0.8 Mbit/s is 16 s late although its radio is intact |
 | Untrusted phones | Multicast senders are unauthenticated, and three colluding reporters exclude an honest sender. A phone can invent requests for the totals |
-| The tutorial | On a loaded machine, `readiness` sometimes reports all three clips as placed, so both tutorial tests fail. The first allocation may depend on whether `clip update` follows the publication within a second |
+| Checking links | `check` excuses a slow link after a loss of the radio that preceded the acceptance, and its remainder includes origin bytes from before the loss |
+| Runs on several hosts | A host that ends late omits its acknowledgments after the common end, so `check` cannot see their loss. The operator's host should read the placement records after the last host has ended |
 | Origins' connections | In one run with 24 origins, placement's relays held three connections per phone. Their open fetches have since been limited, which no large run has checked |
 | Keys | After a rotation whose keys were not installed and a restore without origins, a recovery token got 401 once |
 | Replicas | With five replicas and a one-way cut, requests were refused once despite a majority. 250 ms of jitter on one replica's link refused half of the requests once |

@@ -122,7 +122,7 @@ The five were all on hosts with more than 10% steal. Those hosts served 43.8%, a
 planner gives low renditions: nearly all of the gap is originals that became low renditions. On the sampled replica, the planners' threads took 34% of
 the machine, the tunnel 14%, and the API, Raft and handshakes 10%. The replicas' threads waited for a core twice as long as they ran.
 
-## What stands in the way
+### What stood in the way
 
 1. The planners' CPU time per cell. Their profile is flat ([coordinator-scale.md](coordinator-scale.md)), so the next step is fewer messages and rounds, not
    faster functions. Shedding also starts while a fifth of the machine is idle.
@@ -195,3 +195,47 @@ system collapses instead of degrading: the refusals came in waves of 6, 56, 25, 
 
 Is the replicas' CPU time the only limit at this size? Replicas of 8 cores answer that, and a power loss of the leader at 45 s leaves the first 45 s for the comparison.
 The reference venue with 40,000 phones and a power loss has not run since 0.3.0, and needs 40 hosts.
+
+### Replicas of 8 cores, with a power loss
+
+The same files and commit, with 12 origins. The leader lost power at 48 s, and returned at 73 s. The simulation has no fault.
+
+| | 4 cores, no fault | 8 cores | Simulated |
+| --- | --- | --- | --- |
+| Served; played | 31.0%; 74.3% | 40.5%; 90.9% | 59.3%; 99.9% |
+| Served in the first 10 s | 22.1% | 24.0% | 46.6% |
+| Decision: median; slowest 1% | 0.75; 2.9 s | 0.27; 2.9 s | 0.07; 1.06 s |
+| Startup p99 | 12.0 s | 13.3 s | 1.7 s |
+| Late; unfinished | 258; 22 | 406; 41 | 0; 0 |
+| Buses; origin cap in use, 15 to 30 s | 77%; 90% | 93%; 78% | 100%; 97% |
+| Replicas' computing, kernel, stolen, idle; first 45 s | 37, 35, 14, 14% | 30, 23, 17, 29% | |
+
+The run was unlucky: one replica lost 54% of its time, three origins 48 to 59%, and the phone hosts that lost over 10% had 340 of the 447 late or unfinished requests.
+The power loss cost about 1,700 refusals in 20 s, with that starved replica as one of the successors.
+
+**My guess was wrong: CPU time is not the only limit.** Four replicas reported no overload for the first 13 s. Their cells still served 28 to 31% of the first 12 s, against 47 to 50% in the simulator,
+and gave low renditions to the rest. The gap was the same for every link rate, and for library clips (30 against 53%) as for highlights (6 against 18%). Its cause is not known.
+
+### 40,000 phones with a power loss
+
+`unforecast` with low renditions and seed 9001, at scale 100 and commit f8b10073, on 5 replicas, 14 origins and 40 phone hosts of 4 cores. The leader lost power at 23 s, and returned at 48 s.
+Those are the files and the layout of the run with 0.4.0.
+
+| | 0.4.0 | Now | Simulated, without a fault |
+| --- | --- | --- | --- |
+| Served; played | 46% | 63.2%; 99.0% | 72.2%; 100% |
+| Late | 271 | 1, by 0.3 s | 0 |
+| Startup p99 | 9.9 s | 2.7 s | 0.59 s |
+| Decision: median | | 0.18 s | 0.06 s |
+| Buses; origin cap in use, 30 to 45 s | | 97%; 77% | 100%; 100% |
+
+The fill ended after 138, 146 and 178 s on half, 90% and all of the hosts; the last five lost 25 to 44% of their time. In the first 45 s, the replicas computed for 35%, spent 31% in the kernel, lost 7% and
+idled for 26%. Phone hosts that lost over 10% served 61.7%, and the others 64.0%. `check` attributes the late request, and 16 orders and 7 transmissions after an opt-out, to a late replay or a host's stall.
+
+### What stands in the way
+
+1. **Every real run leaves a tenth to a quarter of the origin cap unused**, also without links and before any overload, where the simulator uses 97 to 100%. The simulated workloads have one or two origins, and these runs 12 to 24, which the
+   fill needs. Origins had up to 13,000 connections each, which is three per running phone. Simulate with `origin_count = 12`, and run one cell with 12 origins, before another large run.
+2. A decision takes three times the round trip even on a replica that reports no overload.
+3. On replicas of 4 cores, the overload handling oscillates and refuses a quarter of the crowd ([replica-load.md](replica-load.md)). The earlier rule played 98%, but on unlimited links.
+4. In every run, some hosts lose a third to two thirds of their time, and their phones have most of the late requests.
