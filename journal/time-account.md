@@ -235,7 +235,9 @@ idled for 26%. Phone hosts that lost over 10% served 61.7%, and the others 64.0%
 ### What stands in the way
 
 1. **Every real run leaves a tenth to a quarter of the origin cap unused**, also without links and before any overload, where the simulator uses 97 to 100%. The simulated workloads have one or two origins, and these runs 12 to 24, which the
-   fill needs. Origins had up to 13,000 connections each, which is three per running phone. Simulate with `origin_count = 12`, and run one cell with 12 origins, before another large run.
+   fill needs. Origins had up to 13,000 connections each, which is three per running phone.
+   **The simulator reproduces that in 40 s.** Three cells of this crowd (seed 36003) use 94% of the cap with two origins, and 75% with `--set origin_count=12`. They serve 58.2 and 54.8%, with a startup p99 of 2.3 and 6.5 s.
+   That is one run each, and three cells spread their fetches less evenly than 100. So the large runs were compared with a simulation of fewer origins, and many origins are a defect to fix before another one.
 2. A decision takes three times the round trip even on a replica that reports no overload.
 3. On replicas of 4 cores, the overload handling oscillates and refuses a quarter of the crowd ([replica-load.md](replica-load.md)). The earlier rule played 98%, but on unlimited links.
 4. In every run, some hosts lose a third to two thirds of their time, and their phones have most of the late requests.
