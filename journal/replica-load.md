@@ -136,3 +136,24 @@ The second large run had more: each replica's host had 15,500 to 16,000 sockets 
 | A new standby for every phone after a failure | Rejected: 22,500 files. A phone connects to a further replica only when all of its own are unreachable |
 
 A standby with under half of its planner's phones waited 2 s before a takeover. It now also compares the sharers, or a mass opt-out would have caused that wait.
+
+## Against 0.4.0 on a quiet machine
+
+`scripts/measure-control-plane` and `scripts/measure-data-path` ran release builds of 0.4.0 and of a6cd8837 alternately, three times each, on 32 AMD EPYC cores. The later two runs of each had to wait for the host.
+Each commit generated its own reference cell, from one seed.
+
+| | 0.4.0 | a6cd8837 |
+| --- | --- | --- |
+| Served, % | 87.9, 87.9, 87.4 | 87.9, 87.9, 87.9 |
+| Startup p99, s | 0.38, 0.34, 0.35 | 0.42, 0.47, 0.44 |
+| Halftime: replicas, ms/s | 189, 229, 223 | **258, 307, 276** |
+| Halftime: their packets/s | 3,041, 3,076, 3,056 | 3,585, 3,551, 3,548 |
+| Halftime: phones, ms/s | 889, 1,068, 1,022 | 1,107, 1,245, 1,124 |
+| Idle: phones, ms/s | 53, 70, 63 | 116, 105, 124 |
+| One multicast sender, Gbit/s | 0.38, 0.40, 0.41 | 1.62, 1.61, 1.62 |
+| Idle sharer beside it, % of a core | 22.5, 23.4, 26.8 | 0.05, 0.04, 0.12 |
+| Multicast request: CPU s; bytes written per byte | 1.50, 1.53, 1.68; 2.1 to 2.3 | 0.75, 0.79, 0.88; 1.2 |
+| Request with XORs: the same | 2.13, 1.82, 1.68; 2.0 | 0.92, 1.24, 1.01; 1.5 |
+| Origin on 2 cores at 1 ms per read, Gbit/s | 0.50, 0.49, 0.50 | 8.3, 7.2, 5.9 |
+
+The data path has gained in every row. The replicas take a quarter more CPU time than with 0.4.0, where the goal was half.
