@@ -162,21 +162,21 @@ impl Cell {
         request.cache_hit_time = decode_time - request.decode_time / 2 + stall_time;
         // The phone and the radio can both stall. The origin makes up for a radio only if it is booked for an outage.
         let stall_count = 1 + u32::from(request.has_peering && !self.envelope.has_outage_reserve());
-        request.stall_reserve = stall_count * stall_time;
+        request.delivery.stall_reserve = stall_count * stall_time;
         let round_trip = self.get_link(request.phone).round_trip;
-        request.delivery_deadline =
-            get_delivery_deadline(request.deadline, decode_time + request.stall_reserve, round_trip);
+        request.delivery.deadline =
+            get_delivery_deadline(request.deadline, decode_time + request.delivery.stall_reserve, round_trip);
     }
 
     fn enqueue_request(&mut self, slot: RequestSlot) {
-        let deadline = self.requests[slot].delivery_deadline;
-        let position = self.queue.partition_point(|&other| self.requests[other].delivery_deadline <= deadline);
+        let deadline = self.requests[slot].delivery.deadline;
+        let position = self.queue.partition_point(|&other| self.requests[other].delivery.deadline <= deadline);
         self.queue.insert(position, slot);
     }
 
     pub fn postpone_request(&mut self, slot: RequestSlot, deadline: Timestamp) {
         let request = &mut self.requests[slot];
-        request.delivery_deadline += deadline - request.deadline;
+        request.delivery.deadline += deadline - request.deadline;
         request.deadline = deadline;
         self.requeue_request(slot);
     }
@@ -186,7 +186,7 @@ impl Cell {
     fn shift_silent_requests(&mut self, now: Timestamp) {
         let max_silence = self.get_max_silence();
         let silent = self.requests.iter().filter(|(_, request)| request.is_active());
-        let shifts = silent.map(|(slot, request)| (slot, now - (request.reported_at + max_silence)));
+        let shifts = silent.map(|(slot, request)| (slot, now - (request.reports.reported_at + max_silence)));
         let shifts: Vec<_> = shifts.filter(|(_, shift)| !shift.is_zero()).collect();
         shifts.into_iter().for_each(|(slot, shift)| self.set_silence_shift(slot, shift));
     }
@@ -197,10 +197,7 @@ impl Cell {
     }
 
     pub fn set_silence_shift(&mut self, slot: RequestSlot, shift: Duration) {
-        let request = &mut self.requests[slot];
-        if request.silence_shift != shift {
-            request.delivery_deadline = request.delivery_deadline + shift - request.silence_shift;
-            request.silence_shift = shift;
+        if self.requests[slot].delivery.set_silence_shift(shift) {
             self.requeue_request(slot);
         }
     }
@@ -208,11 +205,8 @@ impl Cell {
     /// Gives `slot` as much of its stall reserve as a stall of `duration` has taken from it.
     pub fn record_stall(&mut self, slot: RequestSlot, duration: Duration) {
         let request = &mut self.requests[slot];
-        let released_time = duration.min(request.stall_reserve);
-        request.stall_reserve -= released_time;
-        request.recovery_time += released_time;
-        request.delivery_deadline += released_time;
-        request.discard_samples();
+        request.delivery.release_stall_reserve(duration);
+        request.loss.discard_samples();
         self.requeue_request(slot);
     }
 
@@ -244,7 +238,7 @@ impl Cell {
             self.clips[clip_slot].excluded_holder = Some(sender);
             for &other in &self.clips[clip_slot].requesters {
                 self.requests[other].discard_ordered_samples();
-                self.requests[other].refund_shared_airtime();
+                self.requests[other].allowances.refund_shared_airtime();
             }
         }
     }
@@ -334,9 +328,9 @@ impl Cell {
         // Each receiver's weight is capped, so that one lossy or misreporting receiver cannot set the cell's ratio.
         let mut pooled = ReceptionSamples::default();
         for (_, request) in &self.requests {
-            let scale = (128.0 / request.samples.ordered).min(1.0);
-            pooled.ordered += request.samples.ordered * scale;
-            pooled.heard += request.samples.heard * scale;
+            let scale = (128.0 / request.loss.samples.ordered).min(1.0);
+            pooled.ordered += request.loss.samples.ordered * scale;
+            pooled.heard += request.loss.samples.heard * scale;
         }
         // A bus that is not counted on yields few samples, so such an estimate must not be its own prior.
         let prior_ratio = if self.delivery_ratio < self.get_min_delivery_ratio() {
@@ -351,7 +345,7 @@ impl Cell {
         self.delivery_ratio =
             measured_ratio.min(self.long_term_ratio.max(1.0 - self.parameters.bus_loss) + RATIO_TOLERANCE);
         for (_, request) in &mut self.requests {
-            request.delivery_ratio = request.samples.estimate_ratio(self.delivery_ratio);
+            request.delivery_ratio = request.loss.samples.estimate_ratio(self.delivery_ratio);
             request.delay_playback(now);
             if request.is_play {
                 self.plays.record_watching(now, request, elapsed.as_secs_f64().min(1.0));

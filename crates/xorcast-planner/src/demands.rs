@@ -83,8 +83,8 @@ impl Cell {
             // A phone that never has a bus could not measure its link without an acceptance.
             let is_link_limit_known =
                 link.piece_rate.is_some() || (!is_bus_usable && self.is_on_bus(request) && !request.is_active());
-            let elapsed_s =
-                self.parameters.deadline_s - request.get_next_deadline().seconds_since(now - request.silence_shift);
+            let elapsed_s = self.parameters.deadline_s
+                - request.get_next_deadline().seconds_since(now - request.delivery.silence_shift);
             let fetch_delay_s =
                 f64::from(request.is_overdue(now) || request.is_fetch_stalled(now)) * elapsed_s.max(0.0);
             let states = segments.map(|segment| (segment, &request.segments[segment]));
@@ -99,12 +99,13 @@ impl Cell {
                     phone: request.phone,
                     flow: if self.is_multicast() { request.clip } else { slot } * MAX_SEGMENTS + segment,
                     time_left_s,
-                    radio_reserve_s: (request.stall_reserve.as_secs_f64() - self.parameters.tolerated_stall_s).max(0.0),
+                    radio_reserve_s: (request.delivery.stall_reserve.as_secs_f64() - self.parameters.tolerated_stall_s)
+                        .max(0.0),
                     fetch_delay_s,
                     due_in_s: state
                         .start_time
                         .map_or(time_left_s, get_due_in_s)
-                        .min(time_left_s - request.recovery_time.as_secs_f64()),
+                        .min(time_left_s - request.delivery.recovery_time.as_secs_f64()),
                     piece_count,
                     in_flight_count: f64::from(state.reported_deficit) - piece_count,
                     bus_piece_count: 0.0,
@@ -172,7 +173,7 @@ impl Cell {
             for segments in request.segments.chunk_by(|left, right| left.delay == right.delay) {
                 end += segments.len();
                 if segments.iter().any(|segment| segment.reported_deficit > 0) {
-                    deadlines.push((request.delivery_deadline + segments[0].delay, slot, end - segments.len()..end));
+                    deadlines.push((request.delivery.deadline + segments[0].delay, slot, end - segments.len()..end));
                 }
             }
         }

@@ -79,9 +79,10 @@ impl Flow {
 pub fn defer_stalled_flows(cell: &Cell, bus_rate: f64, demands: &mut [Demand]) {
     // A delay of all reports is the planner's or the network's, and indicates no stall.
     let active_requests = cell.requests.iter().filter(|(_, request)| request.is_active());
-    let latest_report_at = active_requests.map(|(_, request)| request.reported_at).max().unwrap_or_default();
+    let latest_report_at = active_requests.map(|(_, request)| request.reports.reported_at).max().unwrap_or_default();
     // No flow waits for a phone that is silent for longer than the tolerated stall.
-    let is_stalled = |request: &Request| request.is_report_overdue(latest_report_at) && request.silence_shift.is_zero();
+    let is_stalled =
+        |request: &Request| request.is_report_overdue(latest_report_at) && request.delivery.silence_shift.is_zero();
     let mut stalled_deficits: FxHashMap<usize, u32> = FxHashMap::default();
     for demand in demands.iter().filter(|demand| demand.is_reachable && is_stalled(&cell.requests[demand.request])) {
         let deficit = stalled_deficits.entry(demand.flow).or_default();

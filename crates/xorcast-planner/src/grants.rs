@@ -349,7 +349,8 @@ impl GrantIssuer {
 fn should_wait_for_own_link(now: Timestamp, cell: &Cell, work: &OriginWork) -> bool {
     let request = &cell.requests[work.part.request];
     let link = cell.get_link(request.phone);
-    let is_measuring = link.piece_rate.is_none() && now < request.listens_at + MEASUREMENT_TIME + 4 * link.round_trip;
+    let is_measuring =
+        link.piece_rate.is_none() && now < request.reports.listens_at + MEASUREMENT_TIME + 4 * link.round_trip;
     work.is_relayed
         && cell.clips[request.clip].requesters.len() == 1
         && match work.class {

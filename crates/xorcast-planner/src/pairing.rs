@@ -58,7 +58,7 @@ pub fn find_paired_shares(cell: &Cell, survival_probability: f64) -> Vec<(Reques
             first.take_pieces(second.slot, count);
             second.take_pieces(first.slot, count);
             let is_first_later =
-                cell.requests[first.slot].delivery_deadline > cell.requests[second.slot].delivery_deadline;
+                cell.requests[first.slot].delivery.deadline > cell.requests[second.slot].delivery.deadline;
             *if is_first_later { &mut first.paired_count } else { &mut second.paired_count } += count;
         }
     }

@@ -41,7 +41,7 @@ impl Estimate {
         for (segment, state) in request.segments.iter().enumerate() {
             // Only the requests that arrive before a segment is due can share it.
             let time_share = state.start_time.map_or(1.0, |time| (time.as_secs_f64() / window_s).min(1.0));
-            let time_left_s = (request.delivery_deadline + state.delay).seconds_since(cell.refreshed_at);
+            let time_left_s = (request.delivery.deadline + state.delay).seconds_since(cell.refreshed_at);
             let due_in_s = state.start_time.map_or(time_left_s, |time| time.as_secs_f64().min(time_left_s));
             let watched_share = cell.estimate_watched_share(request, due_in_s);
             let piece_count = cell.count_exclusive_pieces(Part { request: slot, segment }) * watched_share;

@@ -6,10 +6,9 @@
 
 use std::time::Duration;
 
-use xorcast_proto::{PieceIndex, PieceSet, Timestamp};
+use xorcast_proto::{PieceSet, Timestamp};
 
 use crate::cell::Cell;
-use crate::phones::PhoneSlot;
 use crate::request::RequestSlot;
 
 /// A relay is replaced after its receivers have missed this many of its pieces, and reported none.
@@ -17,26 +16,19 @@ const MAX_UNHEARD_COUNT: u32 = 32;
 /// A receiver's losses count for this long after it has reported a piece from the bus.
 const RECEPTION_LIFETIME: Duration = Duration::from_secs(2);
 
-/// One receiver's useful transmissions that have settled since its last piece set.
-#[derive(Debug, Default)]
-pub struct Receptions {
-    pub transmissions: Vec<(PieceIndex, PhoneSlot)>,
-    heard_at: Timestamp,
-}
-
 impl Cell {
     /// Takes the pieces that request `slot` holds. Other phones then fetch those of each relay that has gone unheard.
     pub fn replace_unheard_relays(&mut self, now: Timestamp, slot: RequestSlot, held: &PieceSet) {
         let request = &mut self.requests[slot];
         let (clip, mut transmissions) =
-            (&mut self.clips[request.clip], std::mem::take(&mut request.receptions.transmissions));
+            (&mut self.clips[request.clip], std::mem::take(&mut request.loss.receptions.transmissions));
         // A complete segment ignores further pieces.
         transmissions.retain(|&(piece, _)| {
             held.contains(piece) || request.segments[clip.segments.get_segment(piece)].reported_deficit > 0
         });
         if transmissions.iter().any(|&(piece, _)| held.contains(piece)) {
-            request.receptions.heard_at = now;
-        } else if now - request.receptions.heard_at > RECEPTION_LIFETIME {
+            request.loss.receptions.heard_at = now;
+        } else if now - request.loss.receptions.heard_at > RECEPTION_LIFETIME {
             return;
         }
         transmissions.retain(|&(_, sender)| clip.has_fetched_pieces(sender));

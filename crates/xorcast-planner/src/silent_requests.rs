@@ -30,15 +30,16 @@ impl SilentRequest {
     pub fn new(cell: &Cell, demands: &[Demand]) -> Self {
         let request = &cell.requests[demands[0].request];
         let (content, work) = (cell.clips[request.clip].content, describe_silent_work(cell, request));
-        Self { id: request.id, content, heard_at: request.reported_at, work, demands: demands.to_vec() }
+        Self { id: request.id, content, heard_at: request.reports.reported_at, work, demands: demands.to_vec() }
     }
 }
 
 pub fn describe_silent_work(cell: &Cell, request: &Request) -> SilentWork {
     SilentWork {
         deficits: request.segments.iter().map(|segment| segment.reported_deficit).collect(),
-        time_left: request.get_deadline(request.segments.len() - 1) - (request.reported_at + cell.get_max_silence()),
-        expires_at: request.reported_at + MAX_BRIEF_SUSPENSION,
+        time_left: request.get_deadline(request.segments.len() - 1)
+            - (request.reports.reported_at + cell.get_max_silence()),
+        expires_at: request.reports.reported_at + MAX_BRIEF_SUSPENSION,
     }
 }
 

@@ -267,7 +267,7 @@ impl Planner {
         let slot = self.cell.find_request(request).ok_or_else(|| self.draw_refusal(RefusalReason::Unavailable))?;
         if !self.cell.requests[slot].is_active() {
             // A commit of ordinary length changes no schedule, unless other planners' requests have arrived meanwhile.
-            let admitted_at = self.cell.requests[slot].reported_at;
+            let admitted_at = self.cell.requests[slot].reports.reported_at;
             let is_outdated = now.seconds_since(admitted_at) > FAULT_GAP_S / 2.0 || self.resumed_at >= admitted_at;
             if is_outdated && self.check_request(now, view, slot, Occasion::Activation).is_err() {
                 self.remove_request(slot);
@@ -276,7 +276,7 @@ impl Planner {
             self.cell.requests[slot].stage = Stage::Activated;
             let extra_delay = self.cell.get_extra_delay(self.cell.requests[slot].phone);
             let request = &mut self.cell.requests[slot];
-            (request.listens_at, request.reported_at) = (now + extra_delay, now + 2 * extra_delay);
+            (request.reports.listens_at, request.reports.reported_at) = (now + extra_delay, now + 2 * extra_delay);
         }
         let clip = &self.cell.clips[self.cell.requests[slot].clip];
         let count = clip.source_piece_count;
@@ -305,7 +305,7 @@ impl Planner {
         self.admission.silent_requests.remove_request(spec.id);
         let mut is_released = spec.is_released && known_slot.is_none();
         for departed in self.departed_requests.extract_if(.., |departed| departed.id == spec.id) {
-            self.cell.requests[slot].allowances = departed.allowances;
+            self.cell.requests[slot].allowances.restore_from(departed.allowances);
             is_released |= departed.is_released;
         }
         if !self.cell.requests[slot].is_active() {
@@ -319,7 +319,7 @@ impl Planner {
         }
         self.handle_progress(now, slot, progress);
         // A report that has crossed an earlier postponement still includes it.
-        self.cell.requests[slot].stalled_ms = progress.stalled_ms;
+        self.cell.requests[slot].delivery.stalled_ms = progress.stalled_ms;
         let is_late = if was_suspended {
             !self.absorb_suspension(now, view, slot, is_released)
         } else {
@@ -330,7 +330,8 @@ impl Planner {
         }
         let request = &mut self.cell.requests[slot];
         // As the phone will.
-        request.stalled_ms = request.stalled_ms.saturating_sub((request.deadline - spec.deadline).as_millis() as u32);
+        request.delivery.stalled_ms =
+            request.delivery.stalled_ms.saturating_sub((request.deadline - spec.deadline).as_millis() as u32);
         request.deadline
     }
 
@@ -345,8 +346,8 @@ impl Planner {
         slot: RequestSlot,
         is_released: bool,
     ) -> bool {
-        let Request { deadline, stalled_ms, .. } = self.cell.requests[slot];
-        let (stalled_time, parameters) = (Duration::from_millis(stalled_ms.into()), &self.cell.parameters);
+        let Request { deadline, delivery, .. } = self.cell.requests[slot];
+        let (stalled_time, parameters) = (Duration::from_millis(delivery.stalled_ms.into()), &self.cell.parameters);
         if self.cell.requests[slot].get_next_deadline() + stalled_time <= now {
             return false;
         }
@@ -412,7 +413,7 @@ impl Planner {
                 let request = &self.cell.requests[slot];
                 let is_piece_set_requested =
                     request.segments.iter().any(|segment| segment.is_supply_short && segment.reported_deficit > 0)
-                        || now - request.piece_set_reported_at > PIECE_SET_INTERVAL;
+                        || now - request.reports.piece_set_reported_at > PIECE_SET_INTERVAL;
                 let message = CoordinatorMessage::ProgressAck {
                     epoch: self.epoch,
                     serial: progress.serial,
@@ -514,10 +515,8 @@ impl Planner {
 
     fn handle_progress(&mut self, now: Timestamp, slot: RequestSlot, progress: &Progress) {
         self.cell.set_silence_shift(slot, Duration::ZERO);
-        let stalled_ms = self.cell.requests[slot].stalled_ms;
-        if progress.stalled_ms > stalled_ms {
-            self.cell.requests[slot].stalled_ms = progress.stalled_ms;
-            self.cell.record_stall(slot, Duration::from_millis((progress.stalled_ms - stalled_ms).into()));
+        if let Some(duration) = self.cell.requests[slot].delivery.record_stalled_time(progress.stalled_ms) {
+            self.cell.record_stall(slot, duration);
         }
         let extra_delay = self.cell.get_extra_delay(self.cell.requests[slot].phone);
         let request = &mut self.cell.requests[slot];

@@ -95,7 +95,7 @@ impl Planner {
             } else {
                 ReservationState::Silent(describe_silent_work(&self.cell, request))
             };
-            (request.id, request.reported_at.min(now), state)
+            (request.id, request.reports.reported_at.min(now), state)
         });
         let silent = self.admission.silent_requests.iter();
         let states = silent

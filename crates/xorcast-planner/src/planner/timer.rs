@@ -40,7 +40,7 @@ impl Planner {
             return;
         }
         self.clock.round_duration = get_round_duration(self.cell.search_effort);
-        self.remove_silent_requests(now, |request| now - request.reported_at > ABANDON_TIMEOUT);
+        self.remove_silent_requests(now, |request| now - request.reports.reported_at > ABANDON_TIMEOUT);
         let is_peering = self.cell.is_peering();
         // The origin has not finished these either. Their phones resume them, with new allowances and behind the others.
         self.remove_requests(|request| {
