@@ -241,3 +241,11 @@ idled for 26%. Phone hosts that lost over 10% served 61.7%, and the others 64.0%
 2. A decision takes three times the round trip even on a replica that reports no overload.
 3. On replicas of 4 cores, the overload handling oscillates and refuses a quarter of the crowd ([replica-load.md](replica-load.md)). The earlier rule played 98%, but on unlimited links.
 4. In every run, some hosts lose a third to two thirds of their time, and their phones have most of the late requests.
+
+## Fourth account
+
+### Question: which rule refuses the originals?
+
+One real `crowd` cell (seed 36002, scale 200) serves 64.8%, exactly as the simulator does, and one machine's file limit allows no second cell with links. So the gap without overload needs
+many cells. Twenty cells with two origins, on five replicas of 2 cores, have the load per core of the run on 8 cores, without its many origins. An uncommitted patch logs the inputs and the verdict of every admission,
+in that run and in the simulator.
