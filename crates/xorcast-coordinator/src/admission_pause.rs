@@ -16,7 +16,7 @@ use crate::context::Context;
 const REFUSAL_DURATION: Duration = Duration::from_secs(3);
 
 pub async fn control_admission(context: &Context) -> Result<Infallible, ConfigError> {
-    let mut configs = context.latest_config.subscribe();
+    let mut configs = context.configs.latest.subscribe();
     loop {
         let target = configs.borrow_and_update().clone();
         let sampler = ClusterSampler::new(&target)?;
@@ -36,7 +36,7 @@ pub async fn control_admission(context: &Context) -> Result<Infallible, ConfigEr
                 if has_majority && survey.find_outdated_server(&target).is_none() {
                     context.proposer.submit_command(&Command::ResumeAdmission { revision: target.revision }, drop);
                 }
-            } else if !context.needs_restart(&target) {
+            } else if !context.configs.needs_restart(&target) {
                 continue;
             } else if context.venue.read_state().count_open_requests() == 0 {
                 // A restore can commit a revision without a pause. The repeated commit makes the pause depend on it.
@@ -51,5 +51,7 @@ pub async fn control_admission(context: &Context) -> Result<Infallible, ConfigEr
 
 /// Returns the command that refuses the requests of the next `duration`, so that the cluster becomes idle.
 pub fn build_refusal_command(context: &Context, duration: Duration) -> Command {
-    Command::RefuseRequests { deadline_before: get_timestamp() + context.config.venue.get_deadline() + duration }
+    Command::RefuseRequests {
+        deadline_before: get_timestamp() + context.configs.initial.venue.get_deadline() + duration,
+    }
 }

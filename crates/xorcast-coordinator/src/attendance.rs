@@ -41,9 +41,9 @@ pub async fn wait_for_attendance(context: &Context) {
     let get_period = || context.venue.read_state().get_attendance_period();
     let commit_all = async {
         let mut recorded_period = None;
-        while context.has_majority() && recorded_period != Some(get_period()) {
+        while context.health.has_majority() && recorded_period != Some(get_period()) {
             recorded_period = Some(get_period());
-            let peers = context.replica_view.borrow().reachable_peers.clone();
+            let peers = context.health.view.borrow().reachable_peers.clone();
             let peer_commits = join_all(peers.into_iter().map(|peer| request_peer_commit(context, peer)));
             tokio::join!(commit_connected_phones(context), peer_commits);
             context.proposer.commit_barrier().await;
@@ -54,7 +54,7 @@ pub async fn wait_for_attendance(context: &Context) {
 
 /// Makes `peer` run [`commit_connected_phones`]. Returns `None` if the request fails or the peer's heartbeats stop.
 async fn request_peer_commit(context: &Context, peer: ReplicaIndex) -> Option<()> {
-    let (config, mut views) = (context.get_latest_config(), context.replica_view.subscribe());
+    let (config, mut views) = (context.configs.get_latest(), context.health.view.subscribe());
     let token = Token::issue(Claims::new(Scope::Viewer, TOKEN_LIFETIME), &context.secrets.token_key);
     let client = build_https_client(&config, ServerRole::Coordinator, Some(&token)).ok()?;
     let url = config.coordinators.get(usize::from(peer.0))?.api_address.format_url(ATTENDANCE_PATH);
@@ -66,7 +66,7 @@ async fn request_peer_commit(context: &Context, peer: ReplicaIndex) -> Option<()
 
 /// Commits all of this replica's unrecorded phones.
 pub async fn commit_connected_phones(context: &Context) {
-    while context.has_majority() && commit_unrecorded_phones(context).await {}
+    while context.health.has_majority() && commit_unrecorded_phones(context).await {}
 }
 
 /// Returns whether a commit has succeeded that can have left connected phones unrecorded.
@@ -81,7 +81,7 @@ async fn commit_unrecorded_phones(context: &Context) -> bool {
     let has_remainder = phones.len() > MAX_PHONES_PER_COMMAND;
     phones.truncate(MAX_PHONES_PER_COMMAND);
     (is_period_over || !phones.is_empty())
-        && context.is_available()
+        && context.health.is_available()
         && context.proposer.commit_command(&Command::RecordAttendance { now, phones }).await.is_some()
         && has_remainder
 }

@@ -141,7 +141,7 @@ impl CatalogFeed {
 async fn flush_senders(context: &Context, senders: &[MessageSender]) {
     for batch in senders.chunks((senders.len() / BATCH_COUNT).max(MIN_BATCH_SIZE)) {
         batch.iter().for_each(|sender| _ = sender.flush());
-        let is_overloaded = context.replica_view.borrow().is_overloaded;
+        let is_overloaded = context.health.view.borrow().is_overloaded;
         tokio::time::sleep(if is_overloaded { OVERLOADED_BATCH_INTERVAL } else { BATCH_INTERVAL }).await;
     }
 }

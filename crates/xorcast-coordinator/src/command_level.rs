@@ -5,10 +5,13 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use xorcast_control::{Command, CommandLevel, Response};
-
-use crate::context::Context;
-use crate::venue::SharedVenue;
 use xorcast_raft::Proposer;
+use xorcast_raft::RaftNode;
+
+use crate::health::Health;
+use crate::peers::Peers;
+use crate::surveys::Surveys;
+use crate::venue::SharedVenue;
 
 /// A [`Proposer`] that rejects the commands above the committed level. That level never decreases, so the local state suffices.
 pub struct CheckedProposer {
@@ -46,18 +49,24 @@ impl Deref for CheckedProposer {
 }
 
 /// The leader commits the level that all replicas report.
-pub async fn raise_command_level(context: &Context) -> Infallible {
-    let mut surveys = context.replica_survey.subscribe();
+pub async fn raise_command_level(
+    health: &Health,
+    surveys: &Surveys,
+    peers: &Peers,
+    raft: &RaftNode<SharedVenue>,
+    proposer: &CheckedProposer,
+) -> Infallible {
+    let mut replica_surveys = surveys.replicas.subscribe();
     loop {
-        _ = surveys.changed().await;
+        _ = replica_surveys.changed().await;
         let level = CommandLevel::find_common_level(
-            surveys.borrow().0.iter().map(|sample| Some(sample.as_ref().ok()?.report.command_level)),
+            replica_surveys.borrow().0.iter().map(|sample| Some(sample.as_ref().ok()?.report.command_level)),
         );
-        let is_leader = context.raft.get_status().leader == Some(context.peers.own_index);
-        let is_ready = context.replica_view.borrow().is_ready;
-        if is_leader && is_ready && level > *context.venue.command_level.lock() {
+        let is_leader = raft.get_status().leader == Some(peers.own_index);
+        let is_ready = health.view.borrow().is_ready;
+        if is_leader && is_ready && level > *proposer.venue.command_level.lock() {
             tracing::info!(level = u32::from(level), "raising the command level");
-            context.proposer.commit_command(&Command::RaiseCommandLevel(level)).await;
+            proposer.commit_command(&Command::RaiseCommandLevel(level)).await;
         }
     }
 }

@@ -2,13 +2,13 @@
 //!
 //! The write is already in effect. After a timeout it is answered as unconfirmed. Admissions never wait.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::timeout;
-use xorcast_proto::{CoordinatorMessage, PhoneId};
+use xorcast_raft::RaftNode;
 
-use crate::context::Context;
+use crate::surveys::Surveys;
+use crate::venue::SharedVenue;
 
 /// Covers the transfer and the sync of a large publication.
 const STAFF_TIMEOUT: Duration = Duration::from_secs(2);
@@ -19,10 +19,10 @@ const PLACEMENT_TIMEOUT: Duration = Duration::from_millis(500);
 ///
 /// The replicas usually confirm a write just before an archive has it. A restore would lose it then, and unlike a phone,
 /// nobody repeats it. So while an origin runs, all replicas suffice only after the timeout.
-pub async fn confirm_staff_write(context: &Context) -> bool {
-    let (index, raft) = (context.raft.get_applied_index(), &context.raft);
-    let has_running_origin = context.venue.read_state().get_origin_health().iter().any(|origin| origin.is_alive)
-        || context.origin_survey.lock().list_samples().next().is_some();
+pub async fn confirm_staff_write(surveys: &Surveys, venue: &SharedVenue, raft: &RaftNode<SharedVenue>) -> bool {
+    let index = raft.get_applied_index();
+    let has_running_origin = venue.read_state().get_origin_health().iter().any(|origin| origin.is_alive)
+        || surveys.origins.lock().list_samples().next().is_some();
     _ = match has_running_origin {
         true => timeout(STAFF_TIMEOUT, raft.wait_for_archive()).await,
         false => timeout(STAFF_TIMEOUT, raft.wait_for_confirmation()).await,
@@ -30,11 +30,7 @@ pub async fn confirm_staff_write(context: &Context) -> bool {
     raft.get_confirmed_index() >= index
 }
 
-/// Sends `phone` the acknowledgment of its report `sequence`, which this replica has applied.
-pub fn acknowledge_placement(context: Arc<Context>, phone: PhoneId, sequence: u64) {
-    tokio::spawn(async move {
-        let confirmation = timeout(PLACEMENT_TIMEOUT, context.raft.wait_for_confirmation());
-        let is_unconfirmed = confirmation.await.is_err();
-        context.send_to_phone(phone, &CoordinatorMessage::PlacementRecorded { sequence, is_unconfirmed });
-    });
+/// Returns whether the placement reports that this replica has applied are confirmed within their timeout.
+pub async fn confirm_placement(raft: &RaftNode<SharedVenue>) -> bool {
+    timeout(PLACEMENT_TIMEOUT, raft.wait_for_confirmation()).await.is_ok()
 }

@@ -2,21 +2,20 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use tokio::sync::watch;
-use xorcast_control::{CellInput, CellStatistics, ControlConfig, Output, ReplicaInput};
-use xorcast_net::{
-    Claims, ClusterConfig, ClusterSurvey, ConfigError, CoordinatorSecrets, NodeReport, Survey, TokenCache, TokenError,
-};
+use xorcast_control::{CellInput, CellStatistics, Output, ReplicaInput};
+use xorcast_net::{Claims, ClusterConfig, CoordinatorSecrets, NodeReport, TokenCache, TokenError};
 use xorcast_origin_core::ShareVoter;
-use xorcast_proto::{CellId, CoordinatorMessage, PhoneId, ReplicaIndex, Timestamp, VenueParameters};
+use xorcast_proto::{CoordinatorMessage, PhoneId, Timestamp};
 use xorcast_raft::RaftNode;
 
 use crate::command_level::CheckedProposer;
-use crate::confirmation::acknowledge_placement;
+use crate::configs::Configs;
+use crate::confirmation::confirm_placement;
+use crate::health::{ClockState, Health};
 use crate::input_lag::InputLag;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
@@ -26,89 +25,37 @@ use crate::origin_tokens::OriginTokens;
 use crate::peer_link::PeerLink;
 use crate::peers::Peers;
 use crate::phone_table::PhoneTable;
+use crate::surveys::Surveys;
 use crate::venue::SharedVenue;
-
-/// What the `replica` thread publishes.
-#[derive(Clone, Default, PartialEq)]
-pub struct ReplicaView {
-    /// The replica has caught up with the replicated state, is not shutting down, and has no wrong clock.
-    pub is_ready: bool,
-    /// The planners have recently been slow, so bulk work waits.
-    pub is_overloaded: bool,
-    pub reachable_peers: Vec<ReplicaIndex>,
-    pub planned_cells: Vec<CellId>,
-}
-
-#[derive(Clone, Copy, Default, PartialEq)]
-pub enum ClockState {
-    /// No majority has answered yet.
-    #[default]
-    Unknown,
-    /// The clock counts as right only because of the replica's index, so the first origin can overrule it.
-    Tied {
-        /// The lead over the earliest of the tied clocks.
-        lead_s: f64,
-    },
-    Confirmed,
-    Wrong {
-        offset_s: f64,
-    },
-}
-
-impl ClockState {
-    /// Returns how far the clock can be ahead. A token has expired only if it has by a clock that is this much behind.
-    pub fn get_possible_lead(self) -> std::time::Duration {
-        match self {
-            Self::Tied { lead_s } | Self::Wrong { offset_s: lead_s } => {
-                std::time::Duration::from_secs_f64(lead_s.max(0.0))
-            }
-            Self::Unknown | Self::Confirmed => std::time::Duration::ZERO,
-        }
-    }
-
-    pub fn is_wrong(self) -> bool {
-        matches!(self, Self::Wrong { .. })
-    }
-}
 
 pub struct CellHandle {
     pub mailbox: Mailbox<CellInput>,
     pub statistics: Mutex<CellStatistics>,
 }
 
+/// A task that needs only some parts takes those as its parameters.
 pub struct Context {
-    /// The configuration with which the replica started. Take addresses from `latest_config`.
-    pub config: ClusterConfig,
     pub started_at: Timestamp,
-    pub latest_config: watch::Sender<Arc<ClusterConfig>>,
-    pub config_adopted_at: Mutex<Timestamp>,
-    pub replica_survey: watch::Sender<Survey>,
-    pub origin_survey: Mutex<Survey>,
-    pub origin_tokens: OriginTokens,
-    pub clock_state: watch::Sender<ClockState>,
+    pub configs: Configs,
+    /// The channel of [`Configs::control`].
+    pub control_config: tokio::sync::watch::Sender<Arc<xorcast_control::ControlConfig>>,
     pub secrets: CoordinatorSecrets,
-    pub control_config: watch::Sender<Arc<ControlConfig>>,
-    /// The revision of the configuration that is in effect.
-    pub config_revision: AtomicU64,
+    pub health: Health,
+    pub surveys: Surveys,
     pub peers: Peers,
+    /// Indexed by replica.
+    pub links: Vec<PeerLink>,
     pub venue: Arc<SharedVenue>,
     pub raft: RaftNode<SharedVenue>,
     pub proposer: CheckedProposer,
     pub phones: PhoneTable,
     pub verified_tokens: TokenCache,
+    pub origin_tokens: OriginTokens,
     pub input_lag: InputLag,
     /// See [`xorcast_control::CellController::set_running_period`].
     pub running_period: Mutex<Range<Timestamp>>,
     pub cells: Vec<CellHandle>,
     pub replica_mailbox: Mailbox<ReplicaInput>,
-    pub replica_view: watch::Sender<ReplicaView>,
-    pub is_shutting_down: watch::Sender<bool>,
-    /// See [`crate::log_lag`].
-    pub is_lagging: AtomicBool,
-    /// See [`crate::commit_stall`].
-    pub is_commit_stalled: AtomicBool,
-    /// Indexed by replica.
-    pub links: Vec<PeerLink>,
     pub share_voter: Mutex<ShareVoter>,
     pub order_log: Option<OrderLog>,
     pub metrics: Metrics,
@@ -117,69 +64,31 @@ pub struct Context {
 
 impl Context {
     pub async fn wait_until_ready(&self) {
-        drop(self.replica_view.subscribe().wait_for(|view| view.is_ready).await);
+        self.health.wait_until_ready().await;
     }
 
-    /// Returns whether this replica and its reachable peers are a majority.
-    pub fn has_majority(&self) -> bool {
-        self.replica_view.borrow().reachable_peers.len() >= self.peers.count_replicas() / 2
-    }
-
-    /// Returns whether the replica may plan cells and answer requests.
-    pub fn is_available(&self) -> bool {
-        !*self.is_shutting_down.borrow() && !self.clock_state.borrow().is_wrong() && !self.is_lagging()
-    }
-
-    pub fn is_lagging(&self) -> bool {
-        self.is_lagging.load(Ordering::Relaxed)
-    }
-
-    pub fn get_latest_config(&self) -> Arc<ClusterConfig> {
-        self.latest_config.borrow().clone()
-    }
-
-    /// Returns the committed configuration if the replica has not adopted it yet.
-    pub fn find_later_committed_config(&self) -> Result<Option<ClusterConfig>, ConfigError> {
-        let (revision, state) = (self.get_latest_config().revision, self.venue.read_state());
-        let committed = state.get_config();
-        (committed.revision > revision).then(|| ClusterConfig::parse_known_keys(&committed.text)).transpose()
-    }
-
-    pub fn get_committed_config(&self) -> Result<Arc<ClusterConfig>, ConfigError> {
-        Ok(self.find_later_committed_config()?.map_or_else(|| self.get_latest_config(), Arc::new))
-    }
-
-    /// Returns the latest periodic samples.
-    pub fn get_survey(&self) -> ClusterSurvey {
-        let replicas = self.replica_survey.borrow().clone();
-        ClusterSurvey { replicas, origins: self.origin_survey.lock().clone() }
-    }
-
-    pub fn needs_restart(&self, latest: &ClusterConfig) -> bool {
-        ClusterConfig { venue: self.get_parameters(), ..ClusterConfig::clone(&self.config) }.needs_restart(latest)
-    }
-
-    /// Returns the parameters that are in effect. Unlike those of `config`, they follow changes that need no restart.
-    pub fn get_parameters(&self) -> VenueParameters {
-        self.control_config.borrow().parameters.clone()
+    /// Returns a future that owns the context, so that a runtime can spawn `task`.
+    pub fn bind_task<T, F: AsyncFnOnce(&Self) -> T>(self: &Arc<Self>, task: F) -> impl Future<Output = T> + use<T, F> {
+        let context = self.clone();
+        async move { task(&context).await }
     }
 
     pub fn build_node_report(&self) -> NodeReport {
-        let is_clock_confirmed = *self.clock_state.borrow() == ClockState::Confirmed;
-        let is_caught_up = self.replica_view.borrow().is_ready;
-        let is_ready = is_caught_up && self.is_available() && self.has_majority();
+        let is_clock_confirmed = *self.health.clock_state.borrow() == ClockState::Confirmed;
+        let is_caught_up = self.health.view.borrow().is_ready;
+        let is_ready = is_caught_up && self.health.is_available() && self.health.has_majority();
         // Until the replica has caught up, its state can be that of an earlier rollout.
         let is_admission_paused = is_ready && self.venue.read_state().is_paused_for_rollout();
-        let config = self.get_latest_config();
-        let report = NodeReport::new(self.config_revision.load(Ordering::Relaxed), &config, self.started_at);
-        let report = NodeReport { needs_restart: self.needs_restart(&config), ..report };
-        let connected_replicas = self.replica_view.borrow().reachable_peers.iter().map(|peer| peer.0.into()).collect();
+        let config = self.configs.get_latest();
+        let report = NodeReport::new(self.configs.revision.load(Ordering::Relaxed), &config, self.started_at);
+        let report = NodeReport { needs_restart: self.configs.needs_restart(&config), ..report };
+        let connected_replicas = self.health.view.borrow().reachable_peers.iter().map(|peer| peer.0.into()).collect();
         let is_origin_alive = match is_ready {
             true => self.venue.read_state().get_origin_health().iter().map(|origin| origin.is_alive).collect(),
             false => Vec::new(),
         };
         let agreeing_origin_count =
-            self.origin_survey.lock().list_samples().filter(|(_, sample)| !sample.excludes_clock_offset(0.0)).count();
+            self.surveys.origins.lock().list_samples().filter(|(_, sample)| !sample.excludes_clock_offset(0.0)).count();
         NodeReport {
             command_level: xorcast_control::CommandLevel::SUPPORTED.into(),
             is_clock_confirmed,
@@ -207,7 +116,11 @@ impl Context {
     pub fn deliver_output(self: &Arc<Self>, output: Output) {
         match output {
             Output::Phone { phone, message: CoordinatorMessage::PlacementRecorded { sequence, .. } } => {
-                acknowledge_placement(self.clone(), phone, sequence);
+                let context = self.clone();
+                tokio::spawn(async move {
+                    let is_unconfirmed = !confirm_placement(&context.raft).await;
+                    context.send_to_phone(phone, &CoordinatorMessage::PlacementRecorded { sequence, is_unconfirmed });
+                });
             }
             Output::Phone { phone, message } => self.send_to_phone(phone, &message),
             Output::Cell { cell, input } => self.cells[cell.0 as usize].mailbox.send_internal(input),
@@ -230,10 +143,10 @@ impl Context {
                     // The job needs the committed parameters. If those need a restart, it ends the wait.
                     let revision = context.venue.read_state().get_config().revision;
                     let is_usable = |latest: &Arc<ClusterConfig>| {
-                        let running = ClusterConfig { venue: context.get_parameters(), ..(**latest).clone() };
+                        let running = ClusterConfig { venue: context.configs.get_parameters(), ..(**latest).clone() };
                         latest.revision >= revision && !running.needs_restart(latest)
                     };
-                    if let Ok(latest) = context.latest_config.subscribe().wait_for(is_usable).await {
+                    if let Ok(latest) = context.configs.latest.subscribe().wait_for(is_usable).await {
                         job.set_parameters(&latest.venue);
                     }
                     tokio::task::spawn_blocking(move || context.deliver_output(job.run()));

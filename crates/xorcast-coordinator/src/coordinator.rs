@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, JoinSet};
 use xorcast_api::ArchiveTransport;
 use xorcast_control::{CellStatistics, ControlConfig};
@@ -24,7 +24,9 @@ use xorcast_raft::{ClusterIdentity, Proposer, RaftNode, has_replica_state};
 use crate::api::serve_api;
 use crate::cell_driver::drive_cell;
 use crate::command_level::CheckedProposer;
+use crate::configs::Configs;
 use crate::context::{CellHandle, Context};
+use crate::health::Health;
 use crate::leadership::find_successor;
 use crate::mailbox::Mailbox;
 use crate::order_log::OrderLog;
@@ -110,12 +112,21 @@ impl Coordinator {
         let phone_acceptor = phone_acceptor.with_min_release(config.min_phone_version);
         let peer_acceptor = ReplicaAcceptor::new(&config, &secrets.tls)?;
 
-        let latest_config = watch::Sender::new(Arc::new(config.clone()));
-        let peers = Peers::new(latest_config.subscribe(), &secrets.tls, replica)?;
+        let venue = Arc::default();
+        let control_config = ControlConfig {
+            parameters: config.venue.clone(),
+            replica,
+            replica_count: replica_count as u8,
+            signing_key: secrets.signing_key.clone(),
+            verifying_key: config.trust.coordinator_key,
+            retired_keys: config.trust.retired_coordinator_keys.clone(),
+            report_key: secrets.get_report_key().clone(),
+        };
+        let configs = Configs::new(config.clone(), control_config, Arc::clone(&venue));
+        let peers = Peers::new(configs.latest.subscribe(), &secrets.tls, replica)?;
         let open_order_log =
             |path: PathBuf| OrderLog::open(&path).map_err(|cause| CoordinatorError::OrderLog { path, cause });
         let (proposer, proposals) = Proposer::new();
-        let venue = Arc::default();
         let (replica_mailbox, replica_inputs) = Mailbox::new();
         let create_cell = |cell| {
             let (mailbox, inputs) = Mailbox::new();
@@ -126,16 +137,6 @@ impl Coordinator {
         };
         let (cells, cell_inputs): (_, Vec<_>) = (0..config.venue.cell_count).map(CellId).map(create_cell).unzip();
         let context = Arc::new(Context {
-            config_revision: config.revision.into(),
-            control_config: watch::Sender::new(Arc::new(ControlConfig {
-                parameters: config.venue.clone(),
-                replica,
-                replica_count: replica_count as u8,
-                signing_key: secrets.signing_key.clone(),
-                verifying_key: config.trust.coordinator_key,
-                retired_keys: config.trust.retired_coordinator_keys.clone(),
-                report_key: secrets.get_report_key().clone(),
-            })),
             venue: Arc::clone(&venue),
             raft: RaftNode::open(
                 &data_directory,
@@ -143,7 +144,7 @@ impl Coordinator {
                 file_config.revision,
                 replica,
                 Arc::new(peers.clone()),
-                Arc::new(ArchiveTransport::to_origins(latest_config.subscribe(), &secrets.token_key)?),
+                Arc::new(ArchiveTransport::to_origins(configs.latest.subscribe(), &secrets.token_key)?),
             )?,
             proposer: CheckedProposer { proposer, venue },
             phones: Default::default(),
@@ -152,24 +153,18 @@ impl Coordinator {
             running_period: Default::default(),
             cells,
             replica_mailbox,
-            replica_view: watch::Sender::default(),
-            is_shutting_down: watch::Sender::default(),
-            is_lagging: Default::default(),
-            is_commit_stalled: Default::default(),
+            health: Health::new(replica_count),
             links: peers.list_replicas().map(|_| Default::default()).collect(),
             share_voter: Mutex::new(ShareVoter::new(get_timestamp())),
             order_log: order_log_path.map(open_order_log).transpose()?,
             metrics: Default::default(),
             monitor: Default::default(),
-            replica_survey: watch::Sender::default(),
-            origin_survey: Mutex::default(),
+            surveys: Default::default(),
             origin_tokens: Default::default(),
-            clock_state: watch::Sender::default(),
             started_at: get_timestamp(),
-            config_adopted_at: Mutex::new(get_timestamp()),
             peers,
-            config,
-            latest_config,
+            control_config: configs.control.clone(),
+            configs,
             secrets,
         });
 
@@ -203,7 +198,7 @@ impl Coordinator {
 
     /// Waits until the replica has caught up with the cluster and serves phones.
     pub async fn wait_until_ready(&self) {
-        self.context.wait_until_ready().await;
+        self.context.health.wait_until_ready().await;
     }
 
     /// Runs until the replica fails or moves, or until `shutdown` completes and other replicas have taken over its work.
@@ -228,7 +223,7 @@ impl Coordinator {
                 Stop::Exit => return Ok(()),
             };
             let options =
-                CoordinatorOptions { config: (*self.context.get_latest_config()).clone(), ..self.options.clone() };
+                CoordinatorOptions { config: (*self.context.configs.get_latest()).clone(), ..self.options.clone() };
             drop(self);
             step_clock(clock_step_s);
             self = Self::start(options)?;
@@ -237,13 +232,15 @@ impl Coordinator {
 
     async fn hand_over(&self) {
         tracing::info!("shutting down: handing the cells and the leadership over");
-        self.context.is_shutting_down.send_replace(true);
-        let mut views = self.context.replica_view.subscribe();
+        self.context.health.is_shutting_down.send_replace(true);
+        let mut views = self.context.health.view.subscribe();
         let handover = views.wait_for(|view| view.planned_cells.is_empty() || view.reachable_peers.is_empty());
         if tokio::time::timeout(HANDOVER_TIMEOUT, handover).await.is_err() {
             tracing::warn!("no replica took over the cells within {HANDOVER_TIMEOUT:?}");
         }
-        if let Some(successor) = find_successor(&self.context, self.context.peers.count_replicas() / 2) {
+        if let Some(successor) =
+            find_successor(&self.context.peers, &self.context.links, self.context.peers.count_replicas() / 2)
+        {
             self.context.raft.transfer_leadership(successor).await;
         }
     }

@@ -103,10 +103,10 @@ impl HeartbeatReceiver {
         self.context.links[usize::from(source.0)].activity.lock().received_at = now;
         (now - receipt_times.get(&source).copied().unwrap_or_default() >= RECEIPT_INTERVAL).then(|| {
             receipt_times.insert(source, now);
-            let is_ready = self.context.replica_view.borrow().is_ready;
+            let is_ready = self.context.health.view.borrow().is_ready;
             Receipt {
-                link_count: if is_ready { count_working_links(&self.context) } else { 0 },
-                majority_round_trip_time: get_majority_round_trip_time(&self.context),
+                link_count: if is_ready { count_working_links(&self.context.links) } else { 0 },
+                majority_round_trip_time: get_majority_round_trip_time(&self.context.peers, &self.context.links),
                 heartbeat_sent_at: message.sent_at,
             }
         })
@@ -118,7 +118,7 @@ pub async fn send_heartbeats(context: &Context, replica: ReplicaIndex) -> io::Re
     let link = &context.links[usize::from(replica.0)];
     let mut heartbeats = link.heartbeat.subscribe();
     let wait_until_moved = context.peers.wait_until_moved(replica);
-    let address = context.get_latest_config().coordinators[usize::from(replica.0)].peer_address.clone();
+    let address = context.configs.get_latest().coordinators[usize::from(replica.0)].peer_address.clone();
     let (mut reader, mut writer) = context.peers.connect(replica, Channel::Heartbeat).await?;
     let (datagrams, connected_at) = (DatagramClient::new(Duration::ZERO), get_timestamp());
     let get_silence = || get_timestamp() - link.activity.lock().confirmed_at.max(connected_at);

@@ -39,7 +39,7 @@ async fn commit_time(
 
 /// Returns whether the replica may commit its time. Otherwise it hands the leadership to the next of `successors`.
 async fn check_clock(context: &Context, successors: &mut impl Iterator<Item = ReplicaIndex>) -> bool {
-    let is_clock_wrong = context.clock_state.borrow().is_wrong();
+    let is_clock_wrong = context.health.clock_state.borrow().is_wrong();
     // As the leader, it could discard the others' commands as expired, and no replica sends heartbeats yet.
     if is_clock_wrong && let Some(successor) = successors.next() {
         context.raft.transfer_leadership(successor).await;

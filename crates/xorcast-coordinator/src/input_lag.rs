@@ -1,13 +1,12 @@
 //! Measures how far the planners' threads are behind with the phones' connections.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use xorcast_net::{get_timestamp, sleep_until};
 use xorcast_proto::Timestamp;
 
-use crate::context::Context;
+use crate::health::Health;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -22,12 +21,12 @@ impl InputLag {
 }
 
 /// The runtime polls its sockets before its timers, so their tasks run before this one does.
-pub async fn measure_input_lag(context: Arc<Context>) {
-    let mut views = context.replica_view.subscribe();
+pub async fn measure_input_lag(health: &Health, input_lag: &InputLag) {
+    let mut views = health.view.subscribe();
     while views.wait_for(|view| !view.planned_cells.is_empty()).await.is_ok() {
         let due_at = get_timestamp().find_next_multiple(SAMPLE_INTERVAL);
-        *context.input_lag.0.lock() = Some(due_at);
+        *input_lag.0.lock() = Some(due_at);
         sleep_until(due_at).await;
-        *context.input_lag.0.lock() = None;
+        *input_lag.0.lock() = None;
     }
 }

@@ -8,7 +8,9 @@ use xorcast_api::Problem;
 use xorcast_net::{Claims, get_timestamp};
 use xorcast_proto::Timestamp;
 
-use crate::context::Context;
+use crate::configs::Configs;
+use crate::surveys::Surveys;
+use crate::venue::SharedVenue;
 
 /// `status` names a token this long before it expires.
 const EXPIRY_NOTICE: Duration = Duration::from_hours(14 * 24);
@@ -35,18 +37,22 @@ impl OriginTokens {
 }
 
 /// Names each running origin whose token is revoked, has expired or expires soon.
-pub fn list_token_problems(context: &Context) -> Vec<Problem> {
-    let (survey, now) = (context.origin_survey.lock().clone(), get_timestamp());
+pub fn list_token_problems(
+    surveys: &Surveys,
+    configs: &Configs,
+    venue: &SharedVenue,
+    origin_tokens: &OriginTokens,
+) -> Vec<Problem> {
+    let (survey, now) = (surveys.origins.lock().clone(), get_timestamp());
     let describe_token = |index: usize, token_id: u64| {
-        if context.venue.read_state().get_revoked_token_ids().contains(&token_id) {
+        if venue.read_state().get_revoked_token_ids().contains(&token_id) {
             return Some("has been revoked, so it serves nothing".to_owned());
         }
-        let (_, claims) =
-            *context.origin_tokens.reports.lock().get(&index).filter(|(_, claims)| claims.id == token_id)?;
+        let (_, claims) = *origin_tokens.reports.lock().get(&index).filter(|(_, claims)| claims.id == token_id)?;
         match claims.expires_at - now {
             Duration::ZERO => Some("has expired, so it serves nothing".to_owned()),
             time_left if time_left > EXPIRY_NOTICE => None,
-            time_left if claims.outlasts_requests(&context.config.venue) => {
+            time_left if claims.outlasts_requests(&configs.initial.venue) => {
                 Some(format!("expires in {:.1} hours, and it then serves nothing", time_left.as_secs_f64() / 3600.0))
             }
             time_left => Some(format!("expires in {} s, so it gets no new requests", time_left.as_secs())),

@@ -55,11 +55,15 @@ pub async fn serve_phones(
     acceptor: Acceptor,
     handshake_runtime: Handle,
 ) -> Infallible {
-    context.wait_until_ready().await;
+    context.health.wait_until_ready().await;
     context.venue.wait_for_restore_confirmation().await;
-    handshake_runtime.spawn(review_sessions(context.clone()));
-    tokio::spawn(measure_input_lag(context.clone()));
-    tokio::spawn(push_configs(context.clone()));
+    handshake_runtime.spawn(context.bind_task(async |context| {
+        review_sessions(&context.health, &context.configs, &context.venue, &context.phones, &context.metrics).await
+    }));
+    tokio::spawn(context.bind_task(async |context| measure_input_lag(&context.health, &context.input_lag).await));
+    tokio::spawn(context.bind_task(async |context| {
+        push_configs(&context.configs, &context.venue, &context.phones, &context.secrets).await
+    }));
     handshake_runtime.spawn(record_attendance(context.clone()));
     if let (Ok(address), context) = (listener.local_addr(), context.clone()) {
         tokio::spawn(async move {
@@ -77,7 +81,7 @@ pub async fn serve_phones(
         context.venue.wait_for_restore_confirmation().await;
         stream.set_user_timeout(USER_TIMEOUT);
         session += 1;
-        let acceptor = acceptor.clone().with_clock_lead(context.clock_state.borrow().get_possible_lead());
+        let acceptor = acceptor.clone().with_clock_lead(context.health.clock_state.borrow().get_possible_lead());
         let (context, phone_runtime) = (context.clone(), Handle::current());
         let services = Services { catalog: catalog.clone(), proofs: proofs.clone() };
         handshake_runtime.spawn(async move {
@@ -108,7 +112,7 @@ async fn serve_connection(
 ) {
     let sender = writer.spawn_sender(MAX_QUEUED_BYTES);
     let ((path, key), mut outputs) = (DatagramPath::generate(), Vec::new());
-    let router = Session::open(&context.config.venue, phone, session_id, &mut outputs);
+    let router = Session::open(&context.configs.initial.venue, phone, session_id, &mut outputs);
     let session = Arc::new(Mutex::new(SessionState {
         router,
         activity: SessionActivity::new(get_timestamp()),
@@ -131,7 +135,7 @@ async fn serve_connection(
     if reader.get_peer_protocol().capabilities.contains(Capability::Datagrams) {
         sender.send(&CoordinatorMessage::DatagramKey(key));
     }
-    send_config(&context, &context.get_latest_config(), claims, &sender);
+    send_config(&context.venue, &context.secrets, &context.configs.get_latest(), claims, &sender);
     context.deliver_session_outputs(&mut outputs).await;
     sender.send(&services.catalog.build_summary_message());
     let result = forward_messages(&context, &services, &session, (reader, &sender), &path).await;

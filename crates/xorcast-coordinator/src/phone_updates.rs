@@ -1,24 +1,32 @@
 //! Tells phones of later configurations, and renews their tokens during a rotation of the keys.
 
-use std::sync::Arc;
 use std::time::Duration;
 
+use xorcast_net::CoordinatorSecrets;
 use xorcast_net::{Claims, ClusterConfig, MessageSender, Token, get_timestamp};
 use xorcast_proto::{ConfigUpdate, CoordinatorMessage};
 
-use crate::context::Context;
+use crate::configs::Configs;
+use crate::phone_table::PhoneTable;
+use crate::venue::SharedVenue;
 
 /// Limits how long a token that was forged with the previous key outlasts the rotation.
 const MAX_RENEWED_LIFETIME: Duration = Duration::from_hours(30 * 24);
 
 /// Sends nothing at revision 0, which every phone has from its app.
-pub fn send_config(context: &Context, config: &ClusterConfig, claims: Claims, sender: &MessageSender) {
-    let is_renewal_suspended = context.venue.read_state().is_renewal_suspended();
+pub fn send_config(
+    venue: &SharedVenue,
+    secrets: &CoordinatorSecrets,
+    config: &ClusterConfig,
+    claims: Claims,
+    sender: &MessageSender,
+) {
+    let is_renewal_suspended = venue.read_state().is_renewal_suspended();
     if config.revision == 0 {
         return;
     }
     let is_suspended = claims.group_id.is_none() && is_renewal_suspended;
-    let token_key = &context.secrets.token_key;
+    let token_key = &secrets.token_key;
     let can_renew = config.trust.is_rotating()
         && config.trust.token_key.without_previous_key().accepts_signer(token_key)
         && !is_suspended;
@@ -30,24 +38,24 @@ pub fn send_config(context: &Context, config: &ClusterConfig, claims: Claims, se
     sender.send(&CoordinatorMessage::ConfigChanged(Box::new(update)));
 }
 
-pub async fn push_configs(context: Arc<Context>) {
-    let mut configs = context.latest_config.subscribe();
-    configs.mark_changed();
-    let (mut writes, mut was_suspended) = (context.venue.write_revision.subscribe(), false);
+pub async fn push_configs(configs: &Configs, venue: &SharedVenue, phones: &PhoneTable, secrets: &CoordinatorSecrets) {
+    let mut updates = configs.latest.subscribe();
+    updates.mark_changed();
+    let (mut writes, mut was_suspended) = (venue.write_revision.subscribe(), false);
     loop {
         let has_other_config = tokio::select! {
-            _ = configs.changed() => true,
+            _ = updates.changed() => true,
             _ = writes.changed() => false,
         };
-        let is_suspended = context.venue.read_state().is_renewal_suspended();
+        let is_suspended = venue.read_state().is_renewal_suspended();
         let has_resumed = std::mem::replace(&mut was_suspended, is_suspended) && !is_suspended;
         if !has_other_config && !has_resumed {
             continue;
         }
-        let (config, mut connections) = (context.get_latest_config(), Vec::new());
-        context.phones.visit_connections(|connection| connections.push((connection.claims, connection.sender.clone())));
+        let (config, mut connections) = (configs.get_latest(), Vec::new());
+        phones.visit_connections(|connection| connections.push((connection.claims, connection.sender.clone())));
         for (claims, sender) in connections {
-            send_config(&context, &config, claims, &sender);
+            send_config(venue, secrets, &config, claims, &sender);
             tokio::task::coop::consume_budget().await;
         }
     }

@@ -1,6 +1,5 @@
 //! The faults of servers that only an operator can repair, each with its remedy.
 
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use xorcast_api::{Problem, ServerVersion};
@@ -10,7 +9,8 @@ use xorcast_net::{
 use xorcast_raft::Obstacle;
 
 use crate::commit_stall::COMMIT_STALL_TIMEOUT;
-use crate::context::{ClockState, Context};
+use crate::context::Context;
+use crate::health::ClockState;
 
 /// A rollout that nothing holds up takes less than this.
 const ROLLOUT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -37,13 +37,13 @@ pub fn list_server_problems(context: &Context) -> Vec<Problem> {
             link.activity.lock().find_delay_problem(get_timestamp(), [own_index, replica])
         }),
     );
-    if context.is_lagging() {
+    if context.health.is_lagging() {
         problems.push(Problem {
             summary: format!("Replica {own_index} has fallen behind the log, and has given up its cells"),
             remedy: format!("Check the disk and the network of replica {own_index}; it returns when it has caught up"),
         });
     }
-    if context.is_commit_stalled.load(Ordering::Relaxed) {
+    if context.health.is_commit_stalled() {
         // A follower can be cut off from a leader that commits, so only the leader's wait makes `xorcast status` fail.
         let (awaited, remedy) = if context.raft.get_status().leader == Some(own_index) {
             let remedy =
@@ -57,11 +57,11 @@ pub fn list_server_problems(context: &Context) -> Vec<Problem> {
             remedy,
         });
     }
-    let (survey, config) = (context.get_survey(), context.get_latest_config());
+    let (survey, config) = (context.surveys.get_cluster_survey(), context.configs.get_latest());
     if context.venue.read_state().get_unconfirmed_restore_time().is_some() {
         problems.push(describe_unconfirmed_restore());
     }
-    problems.extend(list_config_problems(&survey, &config, get_timestamp() - *context.config_adopted_at.lock()));
+    problems.extend(list_config_problems(&survey, &config, get_timestamp() - *context.configs.adopted_at.lock()));
     let unreached_origins = survey.list_running_servers().filter(|&(server, _)| survey.is_unreached_origin(server));
     problems.extend(unreached_origins.map(|(origin, _)| Problem {
         summary: format!("Phones have failed over from {origin}, and none has reached it since"),
@@ -83,7 +83,7 @@ pub fn list_server_problems(context: &Context) -> Vec<Problem> {
         })
     }));
     problems.extend(origins.list_samples().flat_map(|(index, sample)| list_archive_problems(index, &sample.report)));
-    match *context.clock_state.borrow() {
+    match *context.health.clock_state.borrow() {
         ClockState::Unknown => {}
         ClockState::Wrong { offset_s } => problems.push(describe_clock(&format!("replica {own_index}"), offset_s)),
         ClockState::Tied { .. } | ClockState::Confirmed => {
@@ -186,7 +186,14 @@ fn describe_clock(server: &str, offset_s: f64) -> Problem {
 
 /// Indexed by origin; `None` if the origin does not answer.
 pub fn list_origin_versions(context: &Context) -> Vec<Option<ServerVersion>> {
-    context.origin_survey.lock().0.iter().map(|sample| Some(describe_version(&sample.as_ref().ok()?.report))).collect()
+    context
+        .surveys
+        .origins
+        .lock()
+        .0
+        .iter()
+        .map(|sample| Some(describe_version(&sample.as_ref().ok()?.report)))
+        .collect()
 }
 
 pub fn describe_version(report: &NodeReport) -> ServerVersion {

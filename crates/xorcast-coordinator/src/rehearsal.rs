@@ -1,7 +1,6 @@
 //! Invites this replica's phones to a rehearsal, and counts their answers (journal/rehearsal.md). Nothing is replicated.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -10,7 +9,8 @@ use tokio::time::{Instant, sleep_until};
 use xorcast_api::{Clip, Phase, RehearsalPlan, RehearsalStatus};
 use xorcast_proto::{CoordinatorMessage, PhoneId, RehearsalInvitation, RehearsalReport};
 
-use crate::context::Context;
+use crate::phone_table::PhoneTable;
+use crate::venue::SharedVenue;
 
 #[derive(Default)]
 pub struct Rehearsal(Mutex<Progress>);
@@ -24,6 +24,17 @@ struct Progress {
 }
 
 impl Rehearsal {
+    /// Ends any other rehearsal. Returns false for a repetition of the current one.
+    pub fn begin_rehearsal(&self, plan: RehearsalPlan) -> bool {
+        let (rehearsal_id, mut progress) = (Some(plan.rehearsal_id), self.0.lock());
+        let is_new = progress.status.rehearsal_id != rehearsal_id;
+        if is_new {
+            let status = RehearsalStatus { rehearsal_id, is_inviting: true, ..Default::default() };
+            *progress = Progress { status, reports: Default::default() };
+        }
+        is_new
+    }
+
     pub fn record_report(&self, phone: PhoneId, report: RehearsalReport) {
         let mut progress = self.0.lock();
         if progress.status.rehearsal_id == Some(report.rehearsal_id) {
@@ -41,33 +52,30 @@ impl Rehearsal {
     }
 }
 
-/// Ends any other rehearsal, and ignores a repetition of the current one. `clips` is not empty.
-pub fn start_rehearsal(context: &Arc<Context>, plan: RehearsalPlan, clips: Vec<Clip>) {
-    let rehearsal_id = Some(plan.rehearsal_id);
-    let mut progress = context.monitor.rehearsal.0.lock();
-    if progress.status.rehearsal_id != rehearsal_id {
-        let status = RehearsalStatus { rehearsal_id, is_inviting: true, ..Default::default() };
-        *progress = Progress { status, reports: Default::default() };
-        tokio::spawn(invite_phones(context.clone(), plan, clips));
-    }
-}
-
-async fn invite_phones(context: Arc<Context>, plan: RehearsalPlan, clips: Vec<Clip>) {
+/// `clips` is not empty.
+pub async fn invite_phones(
+    rehearsal: &Rehearsal,
+    venue: &SharedVenue,
+    phones: &PhoneTable,
+    plan: RehearsalPlan,
+    clips: Vec<Clip>,
+    send_message: impl Fn(PhoneId, &CoordinatorMessage),
+) {
     let (RehearsalPlan { rehearsal_id, .. }, started_at) = (plan, Instant::now());
-    let phones = context.phones.list_token_ids().into_iter().map(|(phone, _)| phone);
+    let phones = phones.list_token_ids().into_iter().map(|(phone, _)| phone);
     let mut is_aborted = false;
     for (delay, phone, clip) in plan_invitations(plan, phones, &clips) {
         sleep_until(started_at + delay).await;
-        is_aborted = context.venue.read_state().get_phase() != Phase::Placement;
-        let mut progress = context.monitor.rehearsal.0.lock();
+        is_aborted = venue.read_state().get_phase() != Phase::Placement;
+        let mut progress = rehearsal.0.lock();
         if is_aborted || progress.status.rehearsal_id != Some(rehearsal_id) {
             break;
         }
         progress.reports.insert(phone, None);
         let invitation = RehearsalInvitation { rehearsal_id, clip_id: clip.clip_id.clone() };
-        context.send_to_phone(phone, &CoordinatorMessage::Rehearse(Box::new(invitation)));
+        send_message(phone, &CoordinatorMessage::Rehearse(Box::new(invitation)));
     }
-    let status = &mut context.monitor.rehearsal.0.lock().status;
+    let status = &mut rehearsal.0.lock().status;
     if status.rehearsal_id == Some(rehearsal_id) {
         (status.is_inviting, status.is_aborted) = (false, is_aborted);
     }

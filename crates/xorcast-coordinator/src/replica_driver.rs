@@ -11,8 +11,9 @@ use xorcast_control::{Heartbeat, Replica, ReplicaInput};
 use xorcast_net::{get_process_cpu_time, get_timestamp, sleep_until};
 
 use crate::commit_stall::monitor_commit_stall;
-use crate::context::{ClockState, Context, ReplicaView};
+use crate::context::Context;
 use crate::cpu_starvation::StarvationDetector;
+use crate::health::{ClockState, ReplicaView};
 use crate::history::record_history;
 use crate::leadership::rebalance_leadership;
 use crate::log_lag::monitor_log_lag;
@@ -37,18 +38,22 @@ pub async fn drive_replica(
         // Raft has failed, and its task reports the cause.
         std::future::pending::<()>().await;
     }
-    let mut clock_states = context.clock_state.subscribe();
+    let mut clock_states = context.health.clock_state.subscribe();
     let is_decided = |state: &ClockState| !matches!(state, ClockState::Unknown | ClockState::Tied { .. });
     drop(tokio::time::timeout(CLOCK_CHECK_TIMEOUT, clock_states.wait_for(is_decided)).await);
     record_history(&context).await;
-    check_geometry(&context.venue.read_state(), &context.config).map_err(io::Error::other)?;
+    check_geometry(&context.venue.read_state(), &context.configs.initial).map_err(io::Error::other)?;
     tracing::info!(log_index = context.raft.get_status().applied_log_index, "the replica has caught up and is ready");
     while heartbeats.try_recv().is_ok() {}
-    tokio::spawn(rebalance_leadership(context.clone()));
-    tokio::spawn(monitor_log_lag(context.clone()));
-    tokio::spawn(monitor_commit_stall(context.clone()));
+    tokio::spawn(context.bind_task(async |context| {
+        rebalance_leadership(&context.health, &context.peers, &context.links, &context.raft).await
+    }));
+    tokio::spawn(context.bind_task(async |context| {
+        monitor_log_lag(&context.health, &context.surveys, &context.peers, &context.raft).await
+    }));
+    tokio::spawn(context.bind_task(async |context| monitor_commit_stall(&context.health, &context.raft).await));
 
-    let mut replica = Replica::new(context.control_config.borrow().clone(), get_timestamp());
+    let mut replica = Replica::new(context.configs.control.borrow().clone(), get_timestamp());
     let mut starvation = StarvationDetector::new(get_timestamp(), get_process_cpu_time());
     let (mut next_input, mut outputs) = (None, Vec::new());
     loop {
@@ -68,9 +73,9 @@ pub async fn drive_replica(
         }
         if get_timestamp() >= replica.next_timeout() {
             replica.set_leader(context.raft.get_status().leader == Some(context.peers.own_index));
-            replica.set_config(context.control_config.borrow().clone());
-            replica.set_origin_count(context.config.origins.len() as u8);
-            replica.set_available(context.is_available());
+            replica.set_config(context.configs.control.borrow().clone());
+            replica.set_origin_count(context.configs.initial.origins.len() as u8);
+            replica.set_available(context.health.is_available());
             let lag = context.input_lag.get_lag();
             if OVERLOAD_LAGS.contains(&lag) {
                 replica.record_overload(get_timestamp());
@@ -91,12 +96,12 @@ pub async fn drive_replica(
 fn publish_view(context: &Context, replica: &Replica) {
     let now = get_timestamp();
     let view = ReplicaView {
-        is_ready: context.is_available(),
+        is_ready: context.health.is_available(),
         is_overloaded: replica.is_overloaded(now),
         reachable_peers: context.peers.list_others().filter(|&peer| replica.is_reachable(now, peer)).collect(),
         planned_cells: replica.list_planned_cells(),
     };
-    if *context.replica_view.borrow() != view {
+    if *context.health.view.borrow() != view {
         let reachable_peers: Vec<_> = view.reachable_peers.iter().map(|peer| peer.0).collect();
         let planned_cells: Vec<_> = view.planned_cells.iter().map(|cell| cell.0).collect();
         tracing::info!(
@@ -105,6 +110,6 @@ fn publish_view(context: &Context, replica: &Replica) {
             is_overloaded = view.is_overloaded,
             "the replica's view changed"
         );
-        context.replica_view.send_replace(view);
+        context.health.view.send_replace(view);
     }
 }

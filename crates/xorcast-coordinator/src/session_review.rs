@@ -1,14 +1,17 @@
 //! Closes the connections of phones that are unauthorized or suspended, or that exceed the limit on open files.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use xorcast_control::{Phase, ReviewedSession, SessionAction, SessionLimits};
 use xorcast_net::{AcceptPolicy, get_timestamp};
 use xorcast_proto::CoordinatorMessage;
 
-use crate::context::Context;
+use crate::configs::Configs;
+use crate::health::Health;
+use crate::metrics::Metrics;
+use crate::phone_table::PhoneTable;
 use crate::phone_table::Transport;
+use crate::venue::SharedVenue;
 
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 /// Replaces it while connections exceed the limit, because further phones then wait in the listen backlog.
@@ -23,46 +26,59 @@ pub fn get_max_session_count() -> usize {
     ((limit - OTHER_DESCRIPTOR_COUNT.min(limit / 2)) as f64 * (1.0 - FREE_DESCRIPTOR_SHARE)) as usize
 }
 
-pub async fn review_sessions(context: Arc<Context>) {
+pub async fn review_sessions(
+    health: &Health,
+    configs: &Configs,
+    venue: &SharedVenue,
+    phones: &PhoneTable,
+    metrics: &Metrics,
+) {
     let max_session_count = get_max_session_count();
     loop {
-        let has_shortage = context.phones.count_phones() > max_session_count;
+        let has_shortage = phones.count_phones() > max_session_count;
         tokio::time::sleep(if has_shortage { SHORTAGE_REVIEW_INTERVAL } else { REVIEW_INTERVAL }).await;
-        close_unauthorized_connections(&context);
-        disconnect_idle_phones(&context, max_session_count);
+        close_unauthorized_connections(health, venue, phones);
+        disconnect_idle_phones(health, configs, venue, phones, metrics, max_session_count);
     }
 }
 
-fn close_unauthorized_connections(context: &Context) {
-    let now = get_timestamp() - context.clock_state.borrow().get_possible_lead();
-    let revoked_ids = context.venue.read_state().get_revoked_token_ids().clone();
-    context.phones.visit_connections(|connection| {
+fn close_unauthorized_connections(health: &Health, venue: &SharedVenue, phones: &PhoneTable) {
+    let now = get_timestamp() - health.clock_state.borrow().get_possible_lead();
+    let revoked_ids = venue.read_state().get_revoked_token_ids().clone();
+    phones.visit_connections(|connection| {
         if connection.claims.expires_at <= now || connection.claims.is_revoked(|id| revoked_ids.contains(id)) {
             connection.sender.close();
         }
     });
 }
 
-fn disconnect_idle_phones(context: &Context, max_session_count: usize) {
-    let planned_cells = context.replica_view.borrow().planned_cells.clone();
-    let (mut phones, mut sessions) = (Vec::new(), Vec::new());
-    context.phones.visit_connections(|connection| {
+fn disconnect_idle_phones(
+    health: &Health,
+    configs: &Configs,
+    venue: &SharedVenue,
+    phones: &PhoneTable,
+    metrics: &Metrics,
+    max_session_count: usize,
+) {
+    let planned_cells = health.view.borrow().planned_cells.clone();
+    let (mut identities, mut sessions) = (Vec::new(), Vec::new());
+    phones.visit_connections(|connection| {
         let state = connection.state.lock();
         if state.activity.is_disconnected() {
             // The `Disconnect` of the last review has left by now.
             return connection.sender.close();
         }
         let is_planned = state.router.get_cell().is_some_and(|cell| planned_cells.binary_search(&cell).is_ok());
-        phones.push((state.router.get_phone(), connection.session));
+        identities.push((state.router.get_phone(), connection.session));
         sessions.push(ReviewedSession { activity: state.activity, is_planned });
     });
-    let replicas_per_phone = context.get_latest_config().count_phone_replicas();
-    let is_match_live = context.venue.read_state().get_phase() == Phase::Live;
+    let replicas_per_phone = configs.get_latest().count_phone_replicas();
+    let is_match_live = venue.read_state().get_phase() == Phase::Live;
     let (now, limits) = (get_timestamp(), SessionLimits { max_session_count, replicas_per_phone, is_match_live });
-    let has_open_request = |index: usize| context.venue.read_state().has_open_request(phones[index].0);
+    let has_open_request = |index: usize| venue.read_state().has_open_request(identities[index].0);
     for (index, action) in limits.review_sessions(now, &sessions, has_open_request) {
-        let (phone, session) = phones[index];
-        context.phones.visit_connection(phone, |connection| {
+        let (phone, session) = identities[index];
+        phones.visit_connection(phone, |connection| {
             if connection.session == session
                 && connection.state.lock().activity.record_action(now, &sessions[index].activity, action)
             {
@@ -70,7 +86,7 @@ fn disconnect_idle_phones(context: &Context, max_session_count: usize) {
                     SessionAction::Probe => CoordinatorMessage::Probe,
                     SessionAction::Disconnect { reconnect_after } => CoordinatorMessage::Disconnect { reconnect_after },
                 };
-                context.metrics.sent_traffic.record_message(&message, Transport::Stream);
+                metrics.sent_traffic.record_message(&message, Transport::Stream);
                 connection.sender.send(&message);
             }
         });

@@ -16,7 +16,8 @@ use xorcast_net::{
 
 use crate::admission_pause::control_admission;
 use crate::command_level::raise_command_level;
-use crate::context::{ClockState, Context};
+use crate::context::Context;
+use crate::health::ClockState;
 
 /// A replica that has moved gets this long to hand over before the others disconnect it.
 const HANDOVER_DELAY: Duration = Duration::from_millis(700);
@@ -37,7 +38,7 @@ pub async fn supervise_replica(context: Arc<Context>, data_directory: PathBuf) -
     tokio::select! {
         Err(error) = survey_servers(&context) => Err(error),
         Err(error) = control_admission(&context) => Err(error),
-        never = raise_command_level(&context) => match never {},
+        never = raise_command_level(&context.health, &context.surveys, &context.peers, &context.raft, &context.proposer) => match never {},
         result = follow_configs(&context, data_directory) => result,
         result = apply_configs(&context) => result.map(|()| Stop::Restart { clock_step_s: 0.0 }),
         () = context.raft.restart_signal.notified() => Ok(Stop::Recover),
@@ -46,7 +47,7 @@ pub async fn supervise_replica(context: Arc<Context>, data_directory: PathBuf) -
 }
 
 async fn survey_servers(context: &Context) -> Result<Infallible, ConfigError> {
-    let mut configs = context.latest_config.subscribe();
+    let mut configs = context.configs.latest.subscribe();
     loop {
         let config = configs.borrow_and_update().clone();
         let mut replicas = Surveyor::spawn(&config, ServerRole::Coordinator)?;
@@ -54,13 +55,13 @@ async fn survey_servers(context: &Context) -> Result<Infallible, ConfigError> {
         loop {
             tokio::select! {
                 _ = configs.changed() => break,
-                _ = origins.surveys.changed() => *context.origin_survey.lock() = origins.surveys.borrow().clone(),
+                _ = origins.surveys.changed() => *context.surveys.origins.lock() = origins.surveys.borrow().clone(),
                 _ = replicas.surveys.changed() => {
                     let (mut survey, report) = (replicas.surveys.borrow().clone(), context.build_node_report());
                     survey.0[usize::from(context.peers.own_index.0)] =
                         Ok(NodeSample { report, config: config.clone(), clock_offset_s: 0.0, clock_error_s: 0.0 });
                     survey.check_agreement(&config)?;
-                    context.replica_survey.send_replace(survey);
+                    context.surveys.replicas.send_replace(survey);
                 }
             }
         }
@@ -70,16 +71,16 @@ async fn survey_servers(context: &Context) -> Result<Infallible, ConfigError> {
 /// Adopts each later configuration, and returns when one has moved this replica or has added others.
 /// The other replicas are a source too, because this one may be unable to get the log without their new addresses.
 async fn follow_configs(context: &Context, data_directory: PathBuf) -> Result<Stop, ConfigError> {
-    let (mut writes, mut surveys) = (context.venue.write_revision.subscribe(), context.replica_survey.subscribe());
+    let (mut writes, mut surveys) = (context.venue.write_revision.subscribe(), context.surveys.replicas.subscribe());
     loop {
         tokio::select! {
             _ = writes.changed() => {}
             _ = surveys.changed() => {}
         }
-        let current = context.get_latest_config();
+        let current = context.configs.get_latest();
         let surveyed_config = surveys.borrow().find_later_config(&current);
         let surveyed_config = surveyed_config.or_else(|| context.peers.find_later_config(&current));
-        let Some(next) = context.find_later_committed_config()?.map(Arc::new).or(surveyed_config) else {
+        let Some(next) = context.configs.find_later_committed()?.map(Arc::new).or(surveyed_config) else {
             propose_missing_config(context, &current);
             continue;
         };
@@ -90,7 +91,7 @@ async fn follow_configs(context: &Context, data_directory: PathBuf) -> Result<St
         {
             tracing::info!("{reason}");
             if next.coordinators.len() < MIN_REDUNDANT_REPLICA_COUNT {
-                context.latest_config.send_replace(next);
+                context.configs.latest.send_replace(next);
                 tokio::time::sleep(ANNOUNCEMENT_DURATION).await;
             }
             return Ok(Stop::Exit);
@@ -103,15 +104,15 @@ async fn follow_configs(context: &Context, data_directory: PathBuf) -> Result<St
         if next.coordinators != current.coordinators {
             tokio::time::sleep(HANDOVER_DELAY).await;
         }
-        *context.config_adopted_at.lock() = get_timestamp();
-        context.latest_config.send_replace(next);
+        *context.configs.adopted_at.lock() = get_timestamp();
+        context.configs.latest.send_replace(next);
     }
 }
 
 /// After a restore, the replicated state can lack the configuration that the nodes have.
 fn propose_missing_config(context: &Context, config: &ClusterConfig) {
     let is_missing = context.venue.read_state().get_config().revision < config.revision;
-    if is_missing && context.replica_view.borrow().is_ready && context.has_majority() {
+    if is_missing && context.health.view.borrow().is_ready && context.health.has_majority() {
         let config = StoredConfig { revision: config.revision, text: config.to_toml() };
         context.proposer.submit_command(&Command::SetConfig { config, needs_allocation: true }, drop);
     }
@@ -120,10 +121,10 @@ fn propose_missing_config(context: &Context, config: &ClusterConfig) {
 /// Applies each configuration that needs no restart. Returns when the replica can restart with any other.
 async fn apply_configs(context: &Context) -> Result<(), ConfigError> {
     let server = ServerId { role: ServerRole::Coordinator, index: context.peers.own_index.0.into() };
-    let mut configs = context.latest_config.subscribe();
+    let mut configs = context.configs.latest.subscribe();
     loop {
         let target = configs.borrow_and_update().clone();
-        let needs_restart = context.needs_restart(&target);
+        let needs_restart = context.configs.needs_restart(&target);
         tokio::select! {
             result = wait_for_restart_turn(server, &target), if needs_restart => return result,
             never = apply_live_settings(context, &target), if !needs_restart => match never {},
@@ -133,22 +134,23 @@ async fn apply_configs(context: &Context) -> Result<(), ConfigError> {
 }
 
 async fn apply_live_settings(context: &Context, target: &ClusterConfig) -> Infallible {
-    let current = context.control_config.borrow().clone();
-    while target.venue.origin_mbit_s != current.parameters.origin_mbit_s && !context.get_survey().do_origins_run(target)
+    let current = context.configs.control.borrow().clone();
+    while target.venue.origin_mbit_s != current.parameters.origin_mbit_s
+        && !context.surveys.get_cluster_survey().do_origins_run(target)
     {
         tokio::time::sleep(ROLLOUT_POLL_INTERVAL).await;
     }
     if target.venue != current.parameters {
         let next = ControlConfig { parameters: target.venue.clone(), ..ControlConfig::clone(&current) };
-        context.control_config.send_replace(Arc::new(next));
+        context.configs.control.send_replace(Arc::new(next));
     }
-    context.config_revision.store(target.revision, Ordering::Relaxed);
+    context.configs.revision.store(target.revision, Ordering::Relaxed);
     std::future::pending().await
 }
 
 /// Publishes whether this replica's clock is right. Returns the step of the system clock once a majority confirms it.
 async fn check_clock(context: &Context) -> f64 {
-    let mut surveys = context.replica_survey.subscribe();
+    let mut surveys = context.surveys.replicas.subscribe();
     loop {
         _ = surveys.changed().await;
         let (survey, step_s) = (surveys.borrow().clone(), measure_system_clock_offset());
@@ -170,7 +172,7 @@ async fn check_clock(context: &Context) -> f64 {
         } else {
             ClockState::Confirmed
         };
-        if !context.clock_state.send_replace(state).is_wrong() && state.is_wrong() {
+        if !context.health.clock_state.send_replace(state).is_wrong() && state.is_wrong() {
             tracing::error!(
                 offset_s,
                 reference_replica,

@@ -100,10 +100,10 @@ pub async fn check_access(
 
 /// Uses the committed keys, although the replica may not have restarted with them yet.
 pub fn authenticate_token(context: &Context, headers: &HeaderMap) -> Result<Claims, HttpError> {
-    let config = context.get_committed_config().map_err(HttpError::for_unavailable_service)?;
-    let is_clock_ahead = !context.clock_state.borrow().get_possible_lead().is_zero();
-    let result = match config.trust.token_key == context.config.trust.token_key && !is_clock_ahead {
-        true => context.verified_tokens.authenticate_request(headers, &context.config),
+    let config = context.configs.get_committed().map_err(HttpError::for_unavailable_service)?;
+    let is_clock_ahead = !context.health.clock_state.borrow().get_possible_lead().is_zero();
+    let result = match config.trust.token_key == context.configs.initial.trust.token_key && !is_clock_ahead {
+        true => context.verified_tokens.authenticate_request(headers, &context.configs.initial),
         false => authenticate_request_at(headers, &config, get_expiry_check_time(context)),
     };
     let claims = result.map_err(|error| convert_token_error(context, error))?;
@@ -112,7 +112,7 @@ pub fn authenticate_token(context: &Context, headers: &HeaderMap) -> Result<Clai
 
 /// A replica whose clock is ahead still votes on the origins' cap, so it must not take their token for expired.
 fn get_expiry_check_time(context: &Context) -> Timestamp {
-    get_timestamp() - context.clock_state.borrow().get_possible_lead()
+    get_timestamp() - context.health.clock_state.borrow().get_possible_lead()
 }
 
 fn check_validity(context: &Context, claims: &Claims) -> Result<(), HttpError> {
@@ -125,7 +125,7 @@ fn check_validity(context: &Context, claims: &Claims) -> Result<(), HttpError> {
 fn convert_token_error(context: &Context, error: TokenError) -> HttpError {
     match error {
         // The client then tries another replica.
-        TokenError::Expired if context.clock_state.borrow().is_wrong() => create_clock_error(),
+        TokenError::Expired if context.health.clock_state.borrow().is_wrong() => create_clock_error(),
         error => error.into(),
     }
 }
@@ -148,9 +148,9 @@ fn check_restore(context: &Context, claims: &Claims) -> Result<(), HttpError> {
 }
 
 pub fn require_ready(context: &Context) -> Result<(), HttpError> {
-    match (context.replica_view.borrow().is_ready, *context.is_shutting_down.borrow()) {
+    match (context.health.view.borrow().is_ready, *context.health.is_shutting_down.borrow()) {
         (_, true) => Err(HttpError::for_unavailable_service("the replica is shutting down")),
-        _ if context.clock_state.borrow().is_wrong() => Err(create_clock_error()),
+        _ if context.health.clock_state.borrow().is_wrong() => Err(create_clock_error()),
         (false, _) => Err(HttpError::for_unavailable_service("the replica has not caught up with the other replicas")),
         (true, false) => Ok(()),
     }

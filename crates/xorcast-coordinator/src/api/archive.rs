@@ -33,7 +33,7 @@ pub async fn add_revocations(State(context): ContextState, Json(token_ids): Json
 /// Commits the revocations of every origin that answers, so that none is missing once a restore is confirmed.
 /// Makes the client wait while a running origin does not answer.
 pub async fn collect_revocations(context: &Context) -> Result<(), HttpError> {
-    let config = context.get_latest_config();
+    let config = context.configs.get_latest();
     let token = Token::issue(Claims::new(Scope::Viewer, TOKEN_LIFETIME), &context.secrets.token_key);
     let client =
         build_https_client(&config, ServerRole::Origin, Some(&token)).map_err(HttpError::for_unavailable_service)?;

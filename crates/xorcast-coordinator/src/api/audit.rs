@@ -42,7 +42,8 @@ pub async fn run_audited_request(context: Arc<Context>, claims: Claims, mut requ
         let mut response = next.run(request).await;
         let mut is_confirmed = None;
         if response.status().is_success() && entry.has_written.load(Ordering::Relaxed) {
-            let value = *is_confirmed.insert(confirm_staff_write(&context).await);
+            let value =
+                *is_confirmed.insert(confirm_staff_write(&context.surveys, &context.venue, &context.raft).await);
             response
                 .headers_mut()
                 .insert(CONFIRMED_HEADER, HeaderValue::from_static(if value { "true" } else { "false" }));

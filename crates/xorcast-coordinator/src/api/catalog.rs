@@ -140,10 +140,10 @@ async fn check_manifests(
     details: &ClipDetails,
 ) -> Result<(), HttpError> {
     // A retired key no longer counts, although the replica may not have restarted yet.
-    let origin_key = context.get_committed_config().map_err(HttpError::for_unavailable_service)?.trust.origin_key;
+    let origin_key = context.configs.get_committed().map_err(HttpError::for_unavailable_service)?.trust.origin_key;
     let check_manifest = |signed: &Signed<Manifest>| {
         let manifest = verify_manifest(&origin_key, signed, &hash_encoding(&signed.payload));
-        match (manifest.map_err(|error| error.to_string())?.geometry, context.config.venue.geometry) {
+        match (manifest.map_err(|error| error.to_string())?.geometry, context.configs.initial.venue.geometry) {
             (actual, expected) if actual == expected => Ok(()),
             (actual, expected) => Err(format!("the manifest has {actual:?}; the venue has {expected:?}")),
         }

@@ -139,7 +139,7 @@ async fn fetch_stable_survey(config: &ClusterConfig) -> Result<ClusterSurvey, Ht
 }
 
 fn get_committed_config(context: &Context) -> Result<Arc<ClusterConfig>, HttpError> {
-    context.get_committed_config().map_err(HttpError::for_unavailable_service)
+    context.configs.get_committed().map_err(HttpError::for_unavailable_service)
 }
 
 fn is_key_trusted(key: VerifyingKey, trusted: VerifyingKey) -> bool {
@@ -151,7 +151,7 @@ fn require_observed_servers(context: &Context, survey: &ClusterSurvey) -> Result
     if let Some(&index) = list_unobserved_origins(&context.venue.read_state(), survey).first() {
         return Err(create_unobserved_error(index));
     }
-    let peers = context.replica_view.borrow().reachable_peers.clone();
+    let peers = context.health.view.borrow().reachable_peers.clone();
     match peers.into_iter().find(|peer| survey.replicas.0[usize::from(peer.0)].is_err()) {
         Some(peer) => {
             Err(HttpError::for_unavailable_service(format!("replica {peer} is running, but its API does not answer")))

@@ -47,7 +47,7 @@ pub async fn serve_api(context: Arc<Context>, listener: HttpsListener) -> io::Re
     let listener = listener.with_revisions(context.venue.write_revision.subscribe());
     tokio::select! {
         () = serve_http(listener, build_router(context.clone()), BaseRevision::new, std::future::pending()) => {}
-        never = crate::retention::compact_log_daily(&context) => match never {},
+        never = crate::retention::compact_log_daily(&context.venue, &context.raft) => match never {},
         result = dashboard::sample_cluster(&context) => return result,
     }
     Err(io::Error::other("the HTTP server has stopped"))
@@ -58,7 +58,7 @@ async fn classify_connection(
     request: Request,
     next: Next,
 ) -> axum::response::Response {
-    let claims = context.verified_tokens.authenticate_request(request.headers(), &context.config);
+    let claims = context.verified_tokens.authenticate_request(request.headers(), &context.configs.initial);
     classify_request(claims.ok().filter(|claims| context.check_revocation(claims).is_ok()), request, next).await
 }
 
@@ -142,9 +142,9 @@ fn build_router(context: Arc<Context>) -> Router {
     }
     let build_document = document.finish_document();
     let get_document =
-        async move |State(context): State<Arc<Context>>| axum::Json(build_document(&context.get_latest_config()));
+        async move |State(context): State<Arc<Context>>| axum::Json(build_document(&context.configs.get_latest()));
     let reject_publication = async |State(context): State<Arc<Context>>| {
-        let address = &context.get_latest_config().origins[0].http_address;
+        let address = &context.configs.get_latest().origins[0].http_address;
         let cause = format!("this is a replica; send the file to an origin's http_address, such as {address}");
         error::HttpError::new(axum::http::StatusCode::NOT_FOUND, cause)
     };

@@ -53,7 +53,7 @@ pub async fn list_seat_channels(State(context): ContextState) -> JsonResult<BTre
 }
 
 pub async fn import_seats(State(context): ContextState, committer: Committer, body: Bytes) -> JsonResult<SeatImport> {
-    let cell_count = context.get_committed_config().map_err(HttpError::for_unavailable_service)?.venue.cell_count;
+    let cell_count = context.configs.get_committed().map_err(HttpError::for_unavailable_service)?.venue.cell_count;
     let parse_task = tokio::task::spawn_blocking(move || {
         let mut channels = BTreeMap::new();
         parse_seats(&body, cell_count, &mut channels).map(|seats| (seats, channels))

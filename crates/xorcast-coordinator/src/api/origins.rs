@@ -26,7 +26,7 @@ pub async fn record_origin_report(
 ) -> Json<ContentId> {
     context.origin_tokens.record_report(report.origin_index.into(), claims);
     // An origin that counts as down gets no new requests, and still serves the accepted ones.
-    if has_same_protocol(&headers) && claims.outlasts_requests(&context.config.venue) {
+    if has_same_protocol(&headers) && claims.outlasts_requests(&context.configs.initial.venue) {
         context.replica_mailbox.send_internal(ReplicaInput::OriginReport(report));
     }
     Json(context.venue.read_state().get_next_content())

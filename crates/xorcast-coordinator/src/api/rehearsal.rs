@@ -8,11 +8,12 @@ use xorcast_api::{Phase, RehearsalPlan, RehearsalStatus};
 use super::audit::AuditEntry;
 use super::error::HttpError;
 use super::handler::{ContextState, JsonResult, query_state};
+use crate::rehearsal::invite_phones;
 
 const MAX_BURST_S: f64 = 3600.0;
 
 pub async fn get_rehearsal(State(context): ContextState) -> Json<RehearsalStatus> {
-    Json(context.monitor.rehearsal.get_status(context.config.venue.cell_count))
+    Json(context.monitor.rehearsal.get_status(context.configs.initial.venue.cell_count))
 }
 
 pub async fn start_rehearsal(
@@ -40,6 +41,11 @@ pub async fn start_rehearsal(
         ));
     }
     audit_entry.describe_request(format!("rehearse with a share of {invited_share} of the phones in {burst_s} s"));
-    crate::rehearsal::start_rehearsal(&context, plan, clips);
+    if context.monitor.rehearsal.begin_rehearsal(plan) {
+        tokio::spawn(context.bind_task(async move |context| {
+            let send_message = |phone, message: &_| context.send_to_phone(phone, message);
+            invite_phones(&context.monitor.rehearsal, &context.venue, &context.phones, plan, clips, send_message).await;
+        }));
+    }
     Ok(get_rehearsal(State(context)).await)
 }

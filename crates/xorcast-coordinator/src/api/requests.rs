@@ -39,7 +39,7 @@ pub async fn list_request_counts(
             "the counts are those of the current match; /v1/match-figures has the earlier ones",
         ));
     }
-    query_state(context, |context, state| state.list_cell_totals(context.config.venue.cell_count)).await
+    query_state(context, |context, state| state.list_cell_totals(context.configs.initial.venue.cell_count)).await
 }
 
 pub async fn list_cell_forecasts(State(context): ContextState) -> JsonResult<Vec<CellForecast>> {
@@ -51,7 +51,7 @@ pub async fn set_cell_forecasts(
     committer: Committer,
     Json(BoundedList(mut forecasts)): Json<BoundedList<CellForecast, MAX_LIST_LENGTH>>,
 ) -> JsonResult<()> {
-    let cell_count = context.get_committed_config().map_err(HttpError::for_unavailable_service)?.venue.cell_count;
+    let cell_count = context.configs.get_committed().map_err(HttpError::for_unavailable_service)?.venue.cell_count;
     if let Some(CellForecast { cell, .. }) = forecasts.iter().find(|forecast| forecast.cell.0 >= cell_count) {
         return Err(HttpError::for_invalid_input(format!("cell {cell} does not exist; `cell_count` is {cell_count}")));
     }

@@ -1,7 +1,6 @@
 //! Handlers that report on the cluster, and those that origins call.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
@@ -23,9 +22,9 @@ use crate::problems::{describe_version, list_origin_versions, list_server_proble
 
 pub async fn check_readiness(State(context): ContextState) -> Result<&'static str, HttpError> {
     require_ready(&context)?;
-    if context.is_commit_stalled.load(Ordering::Relaxed) {
+    if context.health.is_commit_stalled() {
         Err(HttpError::for_unavailable_service("the replica's log entries are not being committed"))
-    } else if context.has_majority() {
+    } else if context.health.has_majority() {
         Ok("ready\n")
     } else {
         Err(HttpError::for_unavailable_service("the replica reaches no majority"))
@@ -37,7 +36,7 @@ pub async fn get_status(State(context): ContextState) -> Json<Status> {
 }
 
 pub fn build_status(context: &Context) -> Status {
-    let view = context.replica_view.borrow().clone();
+    let view = context.health.view.borrow().clone();
     let (raft, own_index) = (context.raft.get_status(), context.peers.own_index);
     let describe_replica = |replica| ReplicaStatus {
         replica,
@@ -46,7 +45,7 @@ pub fn build_status(context: &Context) -> Status {
     let connected_phone_count = context.phones.count_phones();
     let planned_request_count = context.monitor.count_planned_requests();
     let mut problems = list_server_problems(context);
-    problems.extend(list_token_problems(context));
+    problems.extend(list_token_problems(&context.surveys, &context.configs, &context.venue, &context.origin_tokens));
     let server_version = describe_version(&context.build_node_report());
     let state = context.venue.read_state();
     if view.is_ready {
@@ -75,21 +74,21 @@ pub fn build_status(context: &Context) -> Status {
         problems,
         server_version,
         origin_versions: list_origin_versions(context),
-        is_clock_wrong: context.clock_state.borrow().is_wrong(),
+        is_clock_wrong: context.health.clock_state.borrow().is_wrong(),
         archive_lags: (context.raft.list_archive_positions().into_iter())
             .map(|index| index.map(|index| raft.applied_log_index.saturating_sub(index)))
             .collect(),
-        is_commit_stalled: context.is_commit_stalled.load(Ordering::Relaxed),
+        is_commit_stalled: context.health.is_commit_stalled(),
         abandoned_request_count: abandoned_waits.count_durations(),
         abandoned_waits_s: median_wait_s.zip(tail_wait_s).map(Into::into),
         last_order_age_s: context.metrics.last_order_at.lock().elapsed().as_secs_f64(),
         oldest_request_age_s: (state.get_earliest_deadline())
-            .map(|deadline| get_timestamp().seconds_since(deadline - context.config.venue.get_deadline())),
+            .map(|deadline| get_timestamp().seconds_since(deadline - context.configs.initial.venue.get_deadline())),
     }
 }
 
 pub async fn list_channels(State(context): ContextState) -> Json<Vec<xorcast_api::ChannelStatus>> {
-    let parameters = context.get_parameters();
+    let parameters = context.configs.get_parameters();
     Json(context.venue.read_state().list_channels(get_timestamp(), &parameters))
 }
 
@@ -117,7 +116,7 @@ pub async fn get_cell_readiness(State(context): ContextState) -> JsonResult<xorc
     };
     query_state(context, move |context, state| {
         let _guard = guard;
-        state.get_readiness(&context.get_parameters())
+        state.get_readiness(&context.configs.get_parameters())
     })
     .await
 }

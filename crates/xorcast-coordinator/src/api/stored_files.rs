@@ -57,7 +57,7 @@ pub async fn require_stored_files(
 
 /// Also returns the origins' addresses.
 pub fn build_origin_client(context: &Context) -> Result<(reqwest::Client, Vec<Address>), HttpError> {
-    let config = context.get_committed_config().map_err(HttpError::for_unavailable_service)?;
+    let config = context.configs.get_committed().map_err(HttpError::for_unavailable_service)?;
     let token = Token::issue(Claims::new(Scope::Origin, TOKEN_LIFETIME), &context.secrets.token_key);
     let client =
         build_https_client(&config, ServerRole::Origin, Some(&token)).map_err(HttpError::for_unavailable_service)?;

@@ -104,7 +104,7 @@ pub async fn resume_renewal(State(context): ContextState, committer: Committer) 
 }
 
 pub async fn list_tokens(State(context): ContextState) -> JsonResult<Vec<StaffToken>> {
-    let token_key = context.get_latest_config().trust.token_key;
+    let token_key = context.configs.get_latest().trust.token_key;
     Ok(Json(context.venue.read_state().list_valid_tokens(to_unix_seconds(get_timestamp()), &token_key)))
 }
 
@@ -130,7 +130,7 @@ pub async fn revoke_token(
         return revoke_phone_token(&context, committer, token_id).await;
     }
     // An origin without a valid token cannot serve the requests that have been accepted.
-    let survey = fetch_survey(&context.get_latest_config()).await?;
+    let survey = fetch_survey(&context.configs.get_latest()).await?;
     let mut origin_tokens = Vec::from_iter(
         survey.origins.list_samples().filter_map(|(index, sample)| Some((index, sample.report.token_id?))),
     );

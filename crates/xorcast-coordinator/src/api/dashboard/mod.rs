@@ -68,7 +68,7 @@ pub fn build_editing_routes(context: Arc<Context>) -> Router<Arc<Context>> {
         Ok::<_, HttpError>(next.run(request).await)
     };
     let token_layer = from_fn_with_state(context.clone(), require_token);
-    build_editing_router(move || context.get_latest_config()).route_layer(token_layer)
+    build_editing_router(move || context.configs.get_latest()).route_layer(token_layer)
 }
 
 /// The numbers are text, so that the page can answer a typing error.
@@ -96,7 +96,7 @@ pub async fn get_page(State(context): ContextState, Query(query): Query<PageQuer
 }
 
 async fn build_live_view(context: Arc<Context>, query: PageQuery) -> VenueView {
-    let (status, parameters, monitor) = (build_status(&context), &context.get_parameters(), &context.monitor);
+    let (status, parameters, monitor) = (build_status(&context), &context.configs.get_parameters(), &context.monitor);
     let progress = get_cached_progress(&context).await;
     let readiness = if status.phase == Phase::Placement { Some(get_cached_readiness(&context).await) } else { None };
     let (cell_totals, clips) = {

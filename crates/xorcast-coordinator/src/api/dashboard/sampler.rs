@@ -38,14 +38,14 @@ fn describe_planner(statistics: &CellStatistics) -> Option<PlannerSample> {
 }
 
 pub async fn sample_cluster(context: &Context) -> io::Result<Infallible> {
-    let config = &context.config;
+    let config = &context.configs.initial;
     let replica_client = build_https_client(config, ServerRole::Coordinator, None).map_err(io::Error::other)?;
     let origin_client = build_https_client(config, ServerRole::Origin, None).map_err(io::Error::other)?;
     let (start_time, mut ticks) = (Instant::now(), tokio::time::interval(SAMPLE_INTERVAL));
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         ticks.tick().await;
-        let config = context.get_latest_config();
+        let config = context.configs.get_latest();
         let time_s = start_time.elapsed().as_secs_f64();
         let token = Token::issue(Claims::new(Scope::Viewer, TOKEN_LIFETIME), &context.secrets.token_key);
         let replicas =
@@ -62,7 +62,7 @@ pub async fn sample_cluster(context: &Context) -> io::Result<Infallible> {
             sharer_count: observations.sum_planners(|planner| planner.phones.sharer_count),
         };
         // Catching up with the log would show as a peak that did not happen.
-        if context.replica_view.borrow().is_ready {
+        if context.health.view.borrow().is_ready {
             observations.history.add_sample(time_s, totals, phones, &origin_bytes);
         }
     }
