@@ -68,3 +68,12 @@ Version 0.1.0 fails 3 of 9,000 seeds of these families, so the rate in small ven
 | `random-combinations` 60120 | 6 late, by up to 14 s | 30% loss, and 1 of 9 sharers remains, which exceeds the tolerated loss |
 | `random-crowds` 70815 | One order to a phone that had opted out 6 s earlier | It came 0.04 s after a replica's partition of 28 s ended. Probably a delayed consent started a new lease. Leases would have to count from the phone's send time |
 | `mass-move@0` or `@10` with `--arrivals front-loaded` | 165 and 353 late | Not traced. A moving share of 0.2 leaves 264 of the 353 |
+
+## The resulting rules, at commit f87b6740
+
+The origin sends a phone only what 80% of its measured **link** carries, and relays fetch the rest. A request that needs more gets the low rendition or a refusal. The bus and the links must also suffice after a stall of the radio. A link counts as the cell's lowest decile until its first fetch has measured it, and as less while the cell has under ten measurements. It need not survive the loss of the radio: a phone whose link cannot carry the remainder is then late, as is one whose link slows after the acceptance. An original needs about 80 Mbit/s. A request must also fit its Wi-Fi channel.
+
+Each admission's Raft commit books its cell's work in every scenario, so concurrent cells and takeovers cannot spend capacity twice. A new planner keeps its predecessor's load reserved until a stalled phone has had time to resume. The request of a silent phone stays booked for 30 s, by a commit that a successor reads; from 6 s on, it may use the remaining 20% of the cap. Cells also report changes of their load twice a second. While a fault holds a scenario above its limit, the venue accepts only requests that add nothing to it, such as a cache hit.
+
+All cells share the outage reserve, so a request that needs the origin without any fault must leave the reserve that the last 15 s of requests have asked for, up to 60% of the cap.
+Without a radio, originals that have a low rendition book at most 40% of the cap, so that players get their first segments in time. If the low renditions alone would fill the network, that falls to 8%.

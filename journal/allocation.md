@@ -257,3 +257,23 @@ completing the unfinished caches costs the origin 15.5 copies (1.5 before; the t
 The fix is to choose coded clips when both allocations serve everybody, which is untried, and then to restore the workload. The
 partial-fill test also lost its lower bounds on the first half's share for ranks from 100. `EXPOSURE_EXPONENT` was set to 1.2 after
 1.0, 1.5 and 1.25 had been tried against the tests.
+
+## The resulting rules, at commit f87b6740
+
+A model of one cell prices airtime, the origin, and the origin after a sharer loss, for at least 1.25 times the forecast demand, and more if clip sizes differ.
+The quota goes to the clips where a piece gains the most requests at those prices, with a preference for small clips. No promise
+depends on the model, because admission checks what a cell really holds.
+
+In the reference venue, about 280 clips are coded, and the forecast sharers can rebuild all others. A slower radio or a shorter burst
+codes fewer clips, stores the most popular whole, and leaves the tail to the origin. At 100 Mbit/s, `coded` stores what `multicast` does.
+A venue that serves every forecast request codes all clips, if they fit and few cache hits are lost. Sharers then hold what an unfinished cache lacks.
+
+The second holder of a spread piece has the same purpose. If it would cost a point of the served share or many cache hits, or the cell stores
+fewer than about 3.4 copies of the catalog, spread clips have 4.5 copies and one holder per piece. Most pieces of a tail clip have one too.
+While such a holder's cache is unfinished, the origin sends its pieces, at the lowest priority.
+
+| Change | Effect |
+| --- | --- |
+| Catalog, forecast or quota, between matches | Phones download what they lack of the new allocation, while their app allows it. Replacing every tenth clip costs about a tenth of a quota, and replacing the most popular tenth about half. |
+| A clip published during a match | A top-up stores it according to its learned demand, and at least so that a cell can rebuild it after the tolerated sharer loss. These minimums take at most half of the quota, most popular clips first. The top-up waits for up to `forecast_burst_s` while more than one phone in 200 has an open request. |
+| A match reaches 1,000 viewers, or doubles them | After `forecast_burst_s` without a burst, a top-up follows the demand so far. A phone that has less than half of a clip's new assignment completes it over the radio. |

@@ -66,3 +66,26 @@ delays a planner would otherwise admit requests before it knows the accepted one
 A request that passes admission waits up to 2.4 s for its commit. If capacity vanishes meanwhile, its refusal comes after
 the election: 1.64 s with `leader-crash` and `mass-crash`. Refusing at 1 s would instead lose requests at every slow
 election.
+
+## The resulting rules, at commit f87b6740
+
+The planner is the replica that has announced the highest epoch for the cell. The phone answers `Announce` with `Status`, its recent `Close` messages, a `Resume` for each accepted request and each undecided `Request`. A sharer adds `FetchedPieces`. It cancels the previous planner's grants, and answers a lower epoch with `Superseded`.
+
+A standby takes over after 0.35 s without heartbeats, or on phones' reports. Those must last 1 s while other phones answer the planner, and do not count until 2 s after its last sign of overload. A `Request` at a standby that has more phones than the planner counts as one phone's report for 2.4 s. A standby with fewer than half of the planner's phones comes last. A replica gives up its cells after 2.4 s in which only its own proposals fail and no heartbeat is lost. Keepalive probes are 60 s apart, so the planner names a replica in `CheckConnection` when it has restarted, or returned after 6 s or more. Every replica also does so for each phone whose connection a peer's heartbeat reports as lost. During a match, with a radio link, or while the app subscribes to or reads the catalog, a phone also sends `Status` to its replicas in turn, one every 10 s, and to the others after it has replaced a connection.
+
+Outside `live`, or from an overloaded replica, a cell moves back to its preferred replica when 90% of its phones answer that replica's `Probe`. For 3 minutes after the replica has lost the cell while it was preferred, as many phones as the planner has must also have reached it since. A phone that such a move omits can be refused for up to 30 s.
+
+| Condition | The phone |
+| --- | --- |
+| A replica sends `Rehearse` | with consent, requests that clip, and reports its stages by `Rehearsal` instead of `ReportRequests` |
+| It resumes from a suspension | sends `Echo` to each replica, and after 0.4 s of silence [races a new connection](app-resumption.md) |
+| No reply of the planner for 0.5 s | sends `PlannerUnresponsive` to the other replicas |
+| The same for 0.5 to 0.7 s, and a player needs an incomplete segment | fetches it with its acceptance, 48 pieces at a time, if the origin cap carries them in 0.25 s |
+| No reply of any planner for 2.5 s | fetches with its acceptance, 256 pieces at a time |
+| 1 s plus its decoding time before the deadline | fetches everything that it lacks |
+| Its report is 1 s overdue, and `stalled_ms` exceeds `tolerated_stall_s` | sends `Resume` with `was_suspended`, and waits 1.5 s for `Rescheduled`, which has a later deadline |
+| Its acceptance has over 0.5 s more time than the `time_left` of its `Resume`, or had that much less at the replica's start, after a correction of the servers' clocks | gets `Rescheduled` with that `time_left`, and keeps its own deadline; only the planner's `Rescheduled` counts |
+| An origin rejects its acceptance as expired or unauthorized | sends `Resume`, which the planner answers with `Rescheduled`, or with `RenewalRejected` for a retired key without a record of the request |
+| An origin sends no byte for 0.45 s, and its round trip (four for a new connection) plus 0.3 s have passed since the fetch | also asks the next origin, and keeps the first that sends data |
+| An origin disconnects or is unavailable | continues at the next origin |
+| A fetch has failed for 1.5 s | ends it, and repeats it or reports the grant's result; a later response doubles that timeout, up to 24 s |

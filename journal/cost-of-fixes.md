@@ -146,3 +146,48 @@ Forty simulated cells, on the same files, one seed each. The new code is d2517ea
 The coded share of `unforecast` has fallen by 1 to 2 points on two seeds; the cause is not isolated.
 
 At 804396a1, seeds 27100000 to 27100499 of each of the six `random` presets pass, 3,000 in all.
+
+## Further venues, with 0.3.0
+
+The full venue at scale 50, on seeds from 8801 up, which no tuning used. Shares are means, and times are those of the worst seed. No run broke a promise.
+
+The reserve for stalls costs about 1 point. The next two tables leave it out, with `simulate --set tolerated_stall_s=0`.
+
+| Scheme | Placement and delivery | Seeds | Served | Coded share | Startup p99 |
+| --- | --- | --- | --- | --- | --- |
+| `coded` | Balanced subsets over Reed-Solomon pieces; XOR across the cell | 5 | 88.4% | 77.5% | 0.39 s |
+| `random` | Independent random pieces, with the same optimizer and search | 1 | 85.1% | 71.7% | 0.44 s |
+| `grouped` | Erasure-coded XOR within fixed groups | 1 | 74.2% | 41.0% | 0.48 s |
+| `multicast` | Popular clips whole; one transmission per clip | 1 | 70.0% | 0.0% | 0.42 s |
+| `unicast` | Popular clips whole; one transmission per requester | 1 | 65.5% | 0.0% | 0.44 s |
+| `origin` | Popular clips whole; no peers | 1 | 32.3% | 0.0% | 17 s |
+
+The last two columns are runs with `--low-rendition-ratio 0.125`.
+
+| Generator options | Seeds | Served | Coded share | Startup p99 | Served with low renditions | Played |
+| --- | --- | --- | --- | --- | --- | --- |
+| None | 5; 2 | see above | | | 84.8% | 100% |
+| `--preset unforecast` | 5; 2 | 81.4% | 58.8% | 0.52 s | 71.1% | 100% |
+| `--preset realistic` | 2 | 78.5% | 62.8% | 0.42 s | 72.2% | 100% |
+| `--preset uneven` | 2 | 84.1% | 60.5% | 0.52 s | 76.6% | 100% |
+| `--preset churn` | 2 | 83.1% | 65.5% | 0.42 s | 78.7% | 100% |
+| `--preset mixed` | 2 | 76.9% | 43.5% | 0.63 s | 63.0% | 99.99% |
+| `--demand 3` | 5; 2 | 51.2% | 34.0% | 0.38 s | 33.6% | 100% |
+| `--bus-mbit-s 400` | 1; 2 | 48.0% | 26.1% | 0.43 s | 30.1% | 100% |
+| `--bus-mbit-s 800` | 1 | 63.9% | 47.0% | 0.38 s | | |
+| `--bus-mbit-s 2400` | 1 | 99.8% | 86.4% | 0.36 s | | |
+| `--bus-turnaround-us 60` | 2 | 85.7% | 74.7% | 0.38 s | | |
+| `--seek-share 0.1` | 2 | 87.7% | 77.8% | 0.39 s | | |
+
+A seek takes one stream of spare origin capacity; without it, it waits for its segment, which can take 5 to 10 s. In one real reference cell, playback continues 0.3 s after a seek (0.4 and 1.2 s at p99 in two runs).
+
+No request is late in any of these runs. The first row has no stall reserve.
+
+| Workload and `--fault` | Runs | Served | Startup p99 |
+| --- | --- | --- | --- |
+| `unforecast`, `leader-crash@20` | 2 | 80% | 1.05 s |
+| `unforecast`, `busiest-cell-outage` at 10 to 40 s, with and without a leader crash | 12 | 70 to 74% | 0.6 to 1.1 s |
+| `realistic`, with `mass-opt-out`, `mass-crash` or `cell-outage` at 20 s | 9 | 75 to 76% | 0.5 s |
+| Front-loaded or peaked arrivals, `mass-move` at 0 to 40 s | 8 | 49 to 67% | 0.5 s |
+
+XORs added 18 points to plain multicast in the reference venue. With 0.4.0, they added 7 with 250 phones per cell at 400 Mbit/s, and at most 1 with 100 phones or fewer. In a separate airtime model, receiver rates that differ by a factor of 3.6 from p10 to p90 cut the gain from 13 points to 2.

@@ -118,3 +118,31 @@ half of its symbols, and left the remainder to its final fetch. With several str
 origin, nothing repeated them. Such a phone now reports the pieces of its least complete stripe.
 
 An overdue request that has used up its allowance is now resumed with a new one, up to 8 times. All 14 then finish at the default scale, 4 of them late.
+
+## The resulting rules, at commit f87b6740
+
+A phone checks symbols against 4-byte hashes from the origin. It draws their key afterwards, so a sender cannot prepare a collision.
+
+| Trigger | Symbols checked |
+| --- | --- |
+| A decoded stripe does not match the manifest | the segment's unverified ones |
+| `SuspectSenders`: another receiver has reported a sender | all of that sender |
+| One sender has supplied 64, 128, 256, ... pieces | one piece of that sender |
+
+The phone discards wrong symbols, ignores their senders for the download, and sends `ReportSenders`, unless its side information was unverified. Three receivers' reports quarantine a sender. The planner replaces the symbols; the phone fetches those that it or its player needs within 0.5 s.
+
+If the hashes take longer than 0.5 s, the phone adds surplus symbols to its deficit. Reed-Solomon error location needs two per wrong symbol, or one without that symbol's sender. For a segment of k source pieces:
+
+| Condition | The phone |
+| --- | --- |
+| Suspected senders have supplied symbols | asks for as many again, up to k/8 |
+| A stripe does not match the manifest | asks for k/16 more, doubling while error location fails |
+| Peers have no more pieces, one sender dominates, or the surplus reaches k | counts some senders' symbols as missing, so that other holders repeat them |
+
+It then reports a sender only after the stripe has matched its hash.
+
+| Behavior | Effect |
+| --- | --- |
+| A sender transmits wrong payloads | Receivers find and replace them, also without an origin. Reports of three different receivers exclude the sender until the cell's planner changes. It also sends nothing of a clip while all requesters of that clip have reported it. |
+| A receiver reports honest senders | Alone, it keeps up to 128 of them from relaying origin pieces and from placement over the radio, because the planner cannot tell which of the two lies. Other sharers or the origin send those pieces. Without an origin, it also costs each open request up to an eighth of a clip of airtime. |
+| A receiver misreports its progress | At most 2.5 / (1 - `bus_loss`) clips of airtime, 1.5 clips of its own grants and 1.5 clips of relays' grants. A planner issues this allowance at most 8 times per request. When most of a clip's requesters report that they do not hear its holder, each pays only its share of the transmissions that they have shared. |

@@ -63,3 +63,26 @@ One clip of 1.5 GB, two runs:
 
 The last row is confounded. Form 1 probably waited for the background encoding of the whole clip, and a nearly full disk
 probably suppressed that encoding for form 2. A clip of ten times the typical size is slower to open than before.
+
+## The resulting limits, at commit f87b6740
+
+| Quantity | Limit | Beyond it |
+| --- | --- | --- |
+| Fetch connections | 200,000 | Closed |
+| All connections | The file limit, less a quarter (at most 8,192) for clips | One without a token is closed, or else an idle one, a fill or a preemptible fetch; never a rescue |
+| Open files | Two for each of 3,000 clips, or a fifth of the file limit | An idle clip is closed. A queued one opens a file for each read, and its recovery pieces get a name in `temporary/` |
+| Open fetches | 1,024 per connection; 262,144 in all, half reserved for Rescue | Rejected |
+| Unwritten data per connection | 1 MiB | Others are served |
+| One fill request | 16 clips, 2,560 pieces, 4 MiB | Status 400 |
+| Verifying, encoding and storing | 4 clips, of up to 400 MB of memory each | Queued; segments below 12 MB separately |
+
+| Priority | Use | After its deadline |
+| --- | --- | --- |
+| 1. Rescue | An accepted request's deadline | Served for 10 minutes with a grant, 1 hour with an acceptance, which planners renew |
+| 2. Playback | A waiting player; seeks first | Rejected unless started |
+| 3. Spare | Saving airtime; prefetches | Likewise |
+| 4. Fill | Placement during a match; editors' downloads; offline plays in `closed` | Likewise |
+
+A higher priority preempts between chunks of at most 20 ms. Each is served in deadline order, hashes first. An authorization covers its amount per fetch, and twice that
+in total, for a broken connection. Each origin counts in its own memory until it restarts, so a fetch needs no replica or disk write. An acceptance's amount is one clip for rescue, and one for seeks.
+A phone that exhausts the former gets one more clip every 10 s, after all spare grants.

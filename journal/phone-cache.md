@@ -54,3 +54,24 @@ flipped bit all take the same path: retraction, then a new download.
   Such a holding is now reported as empty, and the model checks the form too.
 - Only the first report after a start was a full one. That corrects a wiped phone, but not coordinators restored from a
   backup. A lower recorded sequence, another role, or the loss of all connections now also makes a report full.
+
+## The phone's storage, at commit f87b6740
+
+The quota covers posters, and then the cache. Outside it are the listing (100 bytes a clip), downloads (twice their size), and the last clips, which are
+kept for sharing within the limits of open requests, until the process ends. The gateway's pins and, briefly, the symbols of ended downloads and a sharer's withdrawn clips
+have the same limits. **A completed clip takes up to 1.5 times its size**, because it keeps the recovery symbols that it arrived in.
+With clips of 150 MB, the worst case is thus 9.6 GB beyond the quota and the clips that the app holds. A sharer's recovery pieces add up to 0.7 GB.
+
+- While a sharer's withdrawn clips are at their size limit, it keeps no further clip, so a repeated request for that clip downloads it again.
+- After a repair or another download of its version, an open `/streams` response holds both copies until it ends.
+- A crash loses about a minute of the fill.
+- The fill nearly stops while an accepted request is behind, on a slow link or at a busy origin. Up to 1 MiB of it can still arrive.
+- While the storage stalls for over 0.2 s, sharing pauses, and downloads wait in memory.
+- With an upload budget, sharing also pauses while the upload count cannot be written.
+- Damaged pieces are retracted, and downloaded again outside a match.
+- Every read of a requested clip's file checks a checksum. After damage, the gateway continues its response from another copy, or requests the clip again, which is an admission.
+  If that is refused, or the URL names a low rendition or an outdated version, the response ends early. `read_bytes` of a damaged completed clip fails; request the clip again.
+- A replaced or removed version is deleted once its requests have ended.
+- After a deletion of the data directory, the phone fills again, without consent or a restart.
+- The cache and the listing of another cluster are discarded.
+- The fill leaves disk space for three typical clips, reports `DiskFull`, and retries. A request needs twice its clip's size, and deletes watched clips to get it. Clips that the app holds or that are pinned stay, so release those that the fan has left.

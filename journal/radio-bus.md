@@ -49,3 +49,19 @@ the load average rising to 200.
 A pool of write buffers was tried and removed. With an unlimited bus rate, page faults and `madvise` took more time than
 the writes, but at the real rate the pool gained nothing at scale 1 (6.4, 7.3, 7.3 µs against 5.4, 5.8, 7.8), and about
 5 µs per frame at scale 50 (27, 29, 28 against 35, 37, 30), for up to 60 MB of idle buffers.
+
+## The back ends, at commit f87b6740
+
+A back end (`xorcast-radio`) takes `RadioCommand`s and returns `RadioEvent`s. It drops a frame that has waited 500 ms. In the multicast back end, a shorter stall of the process can add to that.
+
+| Message | Meaning |
+| --- | --- |
+| `Subscribe` | Deliver only frames with a term of these clip versions (at most 64) |
+| `SubscribePieces` | Also deliver these plain pieces of one version (at most 8 versions) |
+| `Transmit`, `Confirmation` | Queue up to 2 MiB of frames; all were sent, or one was dropped |
+| `Purge` | Discard the queued frames, at an opt-out or a change of cell |
+| `Cell`, `Frame` | The phone's cell, or no link; a frame and its sender |
+
+The server writes a receiver's frames every 40 ms (4 ms in the second after it subscribes). A phone that stops reading loses
+frames after 256 writes, and delays nobody. Tokens and control requests use TLS, and frames are unencrypted, as on a radio. The server
+reads the revocations from the replicas' API.

@@ -90,3 +90,26 @@ late, and origin traffic for the 274 MB highlight lasted 42 s. Two highlights th
 
 With low renditions (seed 9113, scale 100, load averages of 130 to 240), one real cell served 31.7% against 31.5% simulated at 400 Mbit/s, but
 70.9% against 80.0% in the reference venue. At three times the demand it had 523 late requests. These runs need a quiet host.
+
+## The resulting rules, at commit f87b6740
+
+While the match is live, a phone gets its missing pieces over the radio: those of new clips first, then those of clips below their
+rebuild minimum, most popular clips first. Other clips get only space that is free. Each piece is broadcast once for all phones that lack it, and repeated if lost
+(protocol).
+
+| Topic | Rule |
+| --- | --- |
+| Source | A sharer that has recorded the piece. Otherwise one sharer fetches it from the origin, at the lowest priority, in a grant that its link carries in 2 s. |
+| Origin cost | A new clip has `n` of at most 1.5 `k`, so it costs a cell at most 1.5 copies. |
+| Requests | Placement stops while the cell has an open request. It queues at most about 50 ms of frames. |
+| Sending | Needs consent. A phone keeps half of its upload budget for requests. |
+| Storing | Needs `set_fill_allowed` and quota. A phone buffers up to 8 clips' pieces until it has verified them. |
+| No radio | A phone downloads from the origin, under the cap, if it has no link, its cell has no sharer, peering is off, or the match is closed. After losing its link, it first waits 10 s for the radio. It also uses the origin after 5 s in which it reaches only standbys, until it reaches its planner. In a cell without a radio, a new clip gets at most 300 s of the cap or of the channel. |
+
+| Message, wrapped in `Fill` | Notes |
+| --- | --- |
+| phone: `Demand` | The versions of which it lacks pieces. On each change, and after 10 to 40 s without a poll. |
+| planner: `Poll`; phone: `Missing` | The planner has each missing piece sent once, through a relay if no sharer holds it, and polls again. Without a usable radio, it sends `UseOrigin`. So does a standby, 4 s after another replica's claim; only a phone that still takes it for the planner obeys. |
+| sharer: `Fetched` | Tells a new planner which pieces it still holds as a relay. |
+
+The phone checks the pieces against a replica's `Proof`, a hash of their hashes, which the replica fetches once from an origin. It syncs them, and reports at most every 15 s, or 5 s for a new clip. On a mismatch, or without a proof in 3 s, it gets the signed hashes from an origin, and names the wrong pieces' senders in every later `Demand`. One such report excludes a sender from placement.

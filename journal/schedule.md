@@ -118,3 +118,17 @@ Both seeds above are traced and stored (bugs/movers-of-a-crowd.md, bugs/stall-at
 | The 56 stored workloads, 8 further seeds each | A draft of 0be2b76 | about 440 | 2 (bugs/lying-sole-holder.md, bugs/second-postponement.md) |
 
 At the earlier rate of 1 in 10,000, sweeps of this size would find nothing, so they show no improvement. [cost-of-fixes.md](cost-of-fixes.md#stress-sweep) has a sweep of 12,000 seeds with 90d7106.
+
+## The resulting rules, at commit f87b6740
+
+| Part | What it does |
+| --- | --- |
+| Search | For a new request, enumerates the groups of up to 6 requests that one transmission could serve; fewer when short of CPU, or beyond 30,000 groups |
+| Weights | Usual airtime cost times urgency. A round repeatedly takes the group or plain multicast with the highest total. |
+| Pacing | Spreads each segment until it is due, because a longer stay meets more partners. Below 4 s of backlog, only segments that can expect partners are held to that pace |
+| Senders | A phone that already has an order in the round, or else the least used of three holders; none whose round trip exceeds the cell's median by 250 ms |
+| Stalls | While the origin is overloaded, a segment that a phone with an overdue report would miss is served last |
+| Measurement | Receivers report deficits and stalls. Three orders per round report when they left the radio, which reveals a slower bus, an outage or crashed senders. A holder of a completed clip that most of its requesters do not hear counts as crashed. A relay is replaced when its receivers' piece sets lack 32 of its transmissions in a row. |
+| Grants | Small portions, so a bus that recovers takes its work back. A phone's open grants last about a second at its measured rate, and are 8 pieces before that. The fastest relays fetch what no sharer holds, unless a sole requester's link carries it, broadcast it, and report it to a new planner. For 30 s after a deadline grant that delivers no piece, a phone relays only what no other can. While the buffers are full, deadline work waits, and requesters with sufficient links fetch preemptible work themselves. The shortfall of the first two segments is granted as deadline work, ahead of its pace. A link that limits its request has two grants open, which outlast a takeover, and which the origin serves in the order of their slack. |
+
+The planner never exceeds `bus_mbit_s`. A cell has at most 2,048 open requests. A phone has at most 64, and offers as many completed clips, each set within the bytes of 8.5 typical clips.

@@ -129,3 +129,13 @@ ffmpeg reads every `moof` box of a seekable file without an index before its fir
 the whole file. Refusing ranges during the download should make it read in order, at the cost of seeking; not tried.
 
 An HLS segment has no duration of its own in the catalog, so it is paced over the whole deadline.
+
+## The resulting rules, at commit f87b6740
+
+| Request | Result |
+| --- | --- |
+| `xorcast.m3u8`, relative to an MPEG-TS URL | A playlist of byte ranges, for `<video crossorigin>`; for M2TS, of its plain packets. It has the clip's key frames and discontinuities, so hls.js starts after one key frame interval. In H.264 with open groups of pictures or intra refresh, a video element seeks from the last IDR frame, and hls.js in Chromium cannot seek. For a clip that 0.3 published and `clip segment` has not renewed, it estimates the part that has not arrived; load it again for a seek, as the example feed does. 404 for a clip without a duration. |
+| `/clips/{id}`, with an optional extension | The current original. Any read can be an admission, so give players the URLs above; HLS redirects there. A catalog's only HLS video is also `/clips/index.m3u8`, if it has that file. The exact ID of a taken-down clip names no other clip. |
+
+A listed `url` stays pinned until a takedown or 30 minutes after its last read, within the limits of open requests. At most
+2 downloads continue without a reader, so that swiping does not exhaust those limits. Those of `/clips/{id}` continue for 3 s, which covers a player's retry.

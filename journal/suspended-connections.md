@@ -35,3 +35,15 @@ A resumed app pays a handshake of three round trips before its first request. A 
 
 The first run had the delay of 20 to 40 s also in the placement phase. 99% of the phones were filled after 140 s, but the returning ones cost each replica a core,
 and 1 to 10 phones in 1,000 [never finished](bugs/displacement-starves-distant-phones.md). Outside a match the delay is now 60 to 120 s, which has not been run at that size.
+
+## The resulting rules, at commit f87b6740
+
+A replica sends `Disconnect` and closes a connection in the cases below, unless the phone has an open request. The phone connects again at once when it resumes or needs the replica.
+
+| Case | Otherwise the phone returns after |
+| --- | --- |
+| The app has sent `SetSuspended` | 10 minutes |
+| It does not answer a `Probe` in 5 s. That follows a silence of 120 s, or in a live match of 2 s plus 10 s per replica of the phone | its suspension |
+| The replica uses over 70% of its open files, and is only a standby for a phone that does not share | 10 minutes, or when it starts to share |
+| It uses over 70% outside a live match, or the phone is silent | 60 to 90 s; 20 to 30 s in a live match |
+| It uses over 95% in a live match. Phones for which it is a standby go first | 20 to 30 s |

@@ -31,3 +31,17 @@ The bus server is a test tool, so its first protocol was plain TCP. But `xorcast
 | **TLS for the handshake, then plain TCP on the same socket** | Chosen: one more certificate and one handshake per connection, and no cost per frame |
 
 An attacker on the path can still alter a phone's frames, as on a real radio. Operator connections stay in TLS.
+
+## Datagrams and consent, at commit f87b6740
+
+A datagram has a 64-bit channel ID, an increasing 64-bit counter and one message under AES-128-GCM, in at most 1,200 bytes. It uses the port of `phone_address` and the connection's `DatagramKey`. Heartbeats use datagrams on `peer_address`.
+
+A phone answers on the planner's transport. After an answer on the connection, three datagrams open the path, until 25 s after the phone's last one. An unanswered `RequestLease` is repeated on the connection, which closes the path, so blocked UDP costs only packets.
+
+`Status` tells every replica the phone's cell, offers, decoding rate, measured link and whether it shares; `Probe` asks for it. A phone shares only with consent, a radio link, battery and upload budget, of which placement may use half. It checks each order itself, and leaves a piece that it has not verified out of the XOR.
+
+A sender needs a 5 s lease. `RequestLease`, `Announce` and some orders carry the planner's time, which `RenewLease` echoes. The lease runs from that time, so no delay or clock can extend it. An idle cell renews none, so its first request waits one round trip. Every order has the planner's time too, and a phone declines one that is over 5 s old, as after a suspension.
+
+An unanswered lease request is repeated once, on the connection. The phone is then silent, and gets no request or `Probe` of its planner until it sends a message. Orders ask for up to 200 early renewals per second in a cell. A sender whose answer is 100 ms later than its last round trip gets no order until it answers.
+
+On opt-out the phone purges its queued frames, and sends `EndLease` as a datagram, again after each further order. The planner reads all datagrams before each round. Because an opt-out could be queued, it pauses orders for up to 1.5 s while echoes are 100 ms later than usual, and orders to phones without UDP while its connections lag by 150 ms.

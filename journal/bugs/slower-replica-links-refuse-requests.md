@@ -1,6 +1,6 @@
 # From a round trip of 400 ms between all replicas, requests are refused
 
-State: limit. The [manual](../../docs/operator.md#install) requires a round trip below 100 ms, and `status` names a link that has exceeded it for 5 s.
+State: limit. The [manual](../../docs/operator.md#servers) requires a round trip below 100 ms, and `status` names a link that has exceeded it for 5 s.
 
 The remainder of [the bug at 300 ms](slow-replica-links-refuse-requests.md), which has the measurements: 2 to 8% are refused at 400 ms, and about a third at 500 ms.
 
