@@ -7,13 +7,9 @@ Suspicions of independent model testers and developers that no test has confirme
 | Area | Suspicion |
 | --- | --- |
 | Stalls | The stored workload `origin-restores-reserve-1000834` has late requests with the scenario seeds 1000838 and 1000839, also at d54ec849. They were not traced |
-| Checking channels | `check` excuses too much. One miss of the ideal schedule, which keeps a margin of 2 s, and any nearby roam excuse every overlapping late request of that channel, even within the reserve for roaming |
-| Checking channels | The ideal schedule now takes a play's bytes as due by segment instead of in 8 equal parts, because only a whole segment is readable. That can excuse more plays, and no test covers its boundary |
-| Checking channels | `check` ignores `cells_without_radio`, so a fault of the bus excuses phones that never had a radio |
 | Retries | Under retries at twice the capacity, [the median first byte takes 0.55 to 0.68 s instead of 0.20 s](reproductions.md). The cell also completes 5.2 to 5.6 requests a second instead of 4.2, so a fuller bus may be the cause |
 | Links | In `random-links` 16003155, a request on 0.8 Mbit/s is 16 s late although its radio is intact |
 | Untrusted phones | Multicast senders are unauthenticated, and three colluding reporters exclude an honest sender. A phone can invent requests for the totals |
-| Checking links | `check` excuses a slow link after a loss of the radio that preceded the acceptance, and its remainder includes origin bytes from before the loss |
 | Runs on several hosts | A host that ends late omits its acknowledgments after the common end, so `check` cannot see their loss. The operator's host should read the placement records after the last host has ended |
 | Origins' connections | In one run with 24 origins, placement's relays held three connections per phone. Their open fetches have since been limited, which no large run has checked |
 | Keys | After a rotation whose keys were not installed and a restore without origins, a recovery token got 401 once |

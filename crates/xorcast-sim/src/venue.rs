@@ -11,9 +11,9 @@ use xorcast_coding::format_hash;
 use xorcast_control::{CellForecast, ClipDetails, Command, LowRendition, Phase, Publication, Response};
 use xorcast_proto::{CellId, ContentId, PhoneId, Timestamp};
 use xorcast_workload::{
-    EventKind, FrameRecord, OrderRecord, OriginRecord, OverdueRecord, PlacementAckRecord, PlacementStateRecord,
-    PlaybackRecord, RecordWriter, Report, SenderRecord, TrafficRecord, VersionRecord, WorkloadError, write_records,
-    write_report,
+    EventKind, FrameRecord, OrderRecord, OriginProgressRecord, OriginRecord, OverdueRecord, PlacementAckRecord,
+    PlacementStateRecord, PlaybackRecord, RecordWriter, Report, SenderRecord, TrafficRecord, VersionRecord,
+    WorkloadError, write_records, write_report,
 };
 
 use crate::SimulationError;
@@ -328,6 +328,10 @@ impl<'a> Venue<'a> {
             request.overdue_records.iter().map(move |record| OverdueRecord { request_index, ..*record })
         });
         write_records(directory, &workload.phone_labels, &Vec::from_iter(overdue))?;
+        let origin_progress = self.finished_requests.iter().enumerate().flat_map(|(request_index, request)| {
+            request.origin_progress.iter().map(move |record| OriginProgressRecord { request_index, ..*record })
+        });
+        write_records(directory, &workload.phone_labels, &Vec::from_iter(origin_progress))?;
         let progress = self.finished_requests.iter().map(|request| &request.progress[..]);
         write_records(directory, &workload.phone_labels, &PlaybackRecord::from_progress(progress))?;
         let labels = &workload.phone_labels;

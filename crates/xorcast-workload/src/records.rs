@@ -108,6 +108,14 @@ define_records! {
         origin_bytes: u64,
     }
 
+    /// The useful origin bytes of an open request or play so far, sampled by a phone that has a radio and a limited
+    /// link. The file is optional. Each request's rows are in time order.
+    OriginProgressRecord in "origin_progress.csv" {
+        request_index: usize,
+        time_s: f64,
+        origin_bytes: u64,
+    }
+
     /// A `seek` event of an accepted request, recorded by the client. The file is optional, in any order.
     SeekRecord in "seeks.csv" {
         request_index: usize,

@@ -69,7 +69,7 @@ fn check_request(link_mbit_s: f64, outage_s: Option<f64>, finish_s: f64) -> Repo
 }
 
 fn check_request_with_faults(link_mbit_s: f64, faults: impl IntoIterator<Item = Event>, finish_s: f64) -> Report {
-    check_request_with_records(link_mbit_s, faults, finish_s, &[])
+    check_request_with_records(link_mbit_s, faults, finish_s, &[], &[])
 }
 
 fn check_request_with_records(
@@ -77,6 +77,7 @@ fn check_request_with_records(
     faults: impl IntoIterator<Item = Event>,
     finish_s: f64,
     overdue_records: &[OverdueRecord],
+    origin_progress: &[OriginProgressRecord],
 ) -> Report {
     let demo = GeneratorOptions::from_preset(Preset::Demo);
     let options = GeneratorOptions { clip_count: 1, min_clip_mb: 10.0, max_clip_mb: 10.0, demand: 0.0, ..demo };
@@ -85,6 +86,7 @@ fn check_request_with_records(
     (workload.phones[0].link_mbit_s, workload.phones[0].link_rtt_ms) = (Some(link_mbit_s), Some(500.0));
     workload.events = vec![Event { time_s: 0.0, kind: EventKind::Request { phone: 0, clip: 0 } }];
     workload.events.extend(faults);
+    workload.events.sort_by(|left, right| left.time_s.total_cmp(&right.time_s));
     let (clip_id, hash, path) = (workload.clips[0].id.clone(), "hash".to_owned(), directory.path());
     let mut record = RequestRecord {
         phone_id: workload.phones[0].id,
@@ -101,6 +103,7 @@ fn check_request_with_records(
     write_records(path, &workload.phone_labels, &[record]).unwrap();
     write_records(path, &workload.phone_labels, &[version]).unwrap();
     write_records(path, &workload.phone_labels, overdue_records).unwrap();
+    write_records(path, &workload.phone_labels, origin_progress).unwrap();
     write_records::<OriginRecord>(path, &workload.phone_labels, &[]).unwrap();
     write_report(&workload, Scheme::Coded, path, 0.into()).unwrap()
 }
@@ -142,8 +145,34 @@ fn remainder_is_what_the_bus_had_not_delivered_at_the_deadline() {
         [(3_100_000, 5_000_000, true), (2_900_000, 5_000_000, false), (8_100_000, 0, true), (7_900_000, 0, false)]
     {
         let record = OverdueRecord { request_index: 0, time_s: 20.0, missing_bytes, origin_bytes };
-        let report = check_request_with_records(4.0, [outage], 25.0, &[record]);
+        let report = check_request_with_records(4.0, [outage], 25.0, &[record], &[]);
         assert_eq!(report.are_late_requests_on_slow_links(), is_outside, "{report}");
+    }
+}
+
+#[test]
+fn remainder_omits_origin_bytes_from_before_the_loss() {
+    // The link of 4 Mbit/s carries 8 MB in time.
+    let outage = Event { time_s: 2.0, kind: EventKind::BusRate { cell: None, mbit_s: 0.0 } };
+    let overdue = [OverdueRecord { request_index: 0, time_s: 20.0, missing_bytes: 3_500_000, origin_bytes: 5_000_000 }];
+    for (time_s, origin_bytes, is_outside) in [(1.9, 400_000, true), (1.9, 600_000, false), (2.1, 600_000, true)] {
+        let progress = [OriginProgressRecord { request_index: 0, time_s, origin_bytes }];
+        let report = check_request_with_records(4.0, [outage], 25.0, &overdue, &progress);
+        assert_eq!(report.are_late_requests_on_slow_links(), is_outside, "{report}");
+    }
+}
+
+#[test]
+fn loss_before_the_request_counts_only_while_it_looks_like_a_stall() {
+    let set_rate = |time_s, mbit_s| Event { time_s, kind: EventKind::BusRate { cell: None, mbit_s } };
+    for (faults, is_outside) in [
+        (vec![set_rate(-1.4, 0.0)], true),
+        (vec![set_rate(-1.6, 0.0)], false),
+        (vec![set_rate(-5.0, 1.0), set_rate(2.0, 0.0)], true),
+        (vec![set_rate(-5.0, 0.0), set_rate(2.0, 1.0)], false),
+    ] {
+        let report = check_request_with_faults(3.0, faults.clone(), 25.0);
+        assert_eq!(report.are_late_requests_on_slow_links(), is_outside, "{faults:?}: {report}");
     }
 }
 

@@ -58,3 +58,14 @@ fn exceeded_limit_is_named() {
     let excess = find_excess(&GeneratorOptions { malicious_share: 0.5, ..reference }, &[]).unwrap_or_default();
     assert!(excess.contains("phones are malicious"), "{excess}");
 }
+
+#[test]
+fn fault_of_a_radio_that_does_not_exist_exceeds_no_limit() {
+    let reference = GeneratorOptions::from_preset(Preset::Reference);
+    let wifi = GeneratorOptions { bus_mbit_s: 0.0, malicious_share: 0.5, ..reference.clone() };
+    for fault in ["total-outage@20", "total-opt-out@20"] {
+        assert_eq!(find_excess(&wifi, &[fault]), None, "{fault}");
+    }
+    let excess = find_excess(&GeneratorOptions { wifi_cell_count: 1, ..reference }, &["total-outage@20"]);
+    assert!(excess.as_ref().is_some_and(|excess| excess.contains("failed in 1 of the cells")), "{excess:?}");
+}

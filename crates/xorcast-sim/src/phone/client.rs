@@ -7,16 +7,19 @@ use std::time::Duration;
 use xorcast_coding::{format_hash, hash_bytes};
 use xorcast_phone_core::{Buffer, ClipVersion, CompletedClip, Phone, RequestEvent};
 use xorcast_proto::{PhoneId, RequestSerial, SourceBytes, Timestamp};
-use xorcast_workload::{Outcome, OverdueRecord, RequestRecord, SeekLog};
+use xorcast_workload::{OriginProgressRecord, Outcome, OverdueRecord, RequestRecord, SeekLog};
 
 use crate::context::{Context, to_seconds};
 use crate::runtime::Runtime;
+
+const ORIGIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(crate) struct Client {
     pub open_requests: Vec<ClientRequest>,
     /// The clip and the serial of each request that is completed and is the phone's latest for its clip.
     completed_requests: Vec<(usize, RequestSerial)>,
+    origin_sampled_at: Timestamp,
 }
 
 #[derive(Clone, Default)]
@@ -31,6 +34,8 @@ pub(crate) struct ClientRequest {
     pub overdue_records: Vec<OverdueRecord>,
     /// The deadline of the last of those.
     missed_deadline: Timestamp,
+    /// Their `request_index` is not known yet.
+    pub origin_progress: Vec<OriginProgressRecord>,
     /// Index into the workload's clips.
     clip: usize,
     is_play: bool,
@@ -179,6 +184,26 @@ impl Client {
             None
         };
         self.open_requests.iter_mut().filter_map(record_request).min()
+    }
+
+    /// Records each open request's origin bytes, if they have changed and the sampling interval has passed.
+    pub fn sample_origin_progress(&mut self, context: &Context, now: Timestamp, phone: &Phone) {
+        if now - self.origin_sampled_at < ORIGIN_SAMPLE_INTERVAL {
+            return;
+        }
+        self.origin_sampled_at = now;
+        for request in &mut self.open_requests {
+            // Every segment is overdue at the last timestamp.
+            let Some(symbols) = phone.count_overdue_symbols(Timestamp(u64::MAX), request.serial) else { continue };
+            let origin_bytes = symbols.origin_count * u64::from(context.parameters.geometry.symbol_bytes);
+            if origin_bytes != request.origin_progress.last().map_or(0, |record| record.origin_bytes) {
+                request.origin_progress.push(OriginProgressRecord {
+                    request_index: 0,
+                    time_s: to_seconds(now),
+                    origin_bytes,
+                });
+            }
+        }
     }
 
     pub fn count_accepted_requests(&self) -> usize {

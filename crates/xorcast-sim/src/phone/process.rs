@@ -111,7 +111,11 @@ impl PhoneNode {
         }
         self.scheduled_timeout = None;
         let Some(process) = &self.process else { return };
-        let deadline = self.client.record_missed_deadlines(runtime.context, now, &process.phone);
+        let context = runtime.context;
+        if context.workload.phones[self.index].link_mbit_s.is_some() && context.parameters.has_radio() {
+            self.client.sample_origin_progress(context, now, &process.phone);
+        }
+        let deadline = self.client.record_missed_deadlines(context, now, &process.phone);
         let timeouts = [process.phone.next_timeout(), self.placement.machine.next_timeout(), deadline];
         let timeout = timeouts.into_iter().flatten().min();
         self.schedule_timeout(timeout.map(|time| time.max(now + TIMER_RESOLUTION)), runtime);

@@ -2,30 +2,32 @@
 
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use xorcast_proto::{ChannelId, list_segment_end_times, to_bytes_per_second};
 
 use super::links::{MAX_BURST_S, list_first_times};
 use super::requests::RequestSummary;
 use super::{Findings, Promise};
 use crate::timeline::Timeline;
-use crate::{EventKind, Workload};
+use crate::{EventKind, Outcome, Workload};
 
 /// A replay can apply a move this much later or earlier than the records show.
 const MOVE_TOLERANCE_S: f64 = 0.25;
-/// The part of the time budget that no channel may use, apart from `tolerated_stall_s`: decoding and the phone's own fetch.
-const FINAL_RESERVE_S: f64 = 2.0;
+/// An admission can know of a change of its channel after this time: a phone's report, its planner's and a commit.
+const REPORT_DELAY_S: f64 = 0.5;
 /// The time step of the ideal schedule.
 const STEP_S: f64 = 0.02;
 
 /// Origin bytes that one phone receives between two times.
 #[derive(Clone, Copy)]
 struct Transfer {
+    /// The row of requests.csv.
+    request: usize,
     phone: usize,
     start_s: f64,
     due_s: f64,
     byte_count: f64,
-    /// The origin cannot order the bytes of a phone that does not report its channel, so they count as going first.
+    /// The origin cannot order the bytes of a phone that does not report its channel, so it takes an equal share.
     is_ordered: bool,
 }
 
@@ -56,8 +58,14 @@ impl ChannelHistory {
     }
 
     /// Serves `transfers` at each channel's whole rate in deadline order, which meets every deadline if any order does.
-    /// Calls `visit` after each step for every unfinished transfer that is on a channel.
-    fn run_ideal_schedule(&self, mut transfers: Vec<Transfer>, mut visit: impl FnMut(f64, ChannelId, &Transfer)) {
+    /// Calls `visit` after each step for every unfinished transfer that is on a channel. Changes of channels and
+    /// rates after `frozen_at_s` are ignored.
+    fn run_ideal_schedule(
+        &self,
+        mut transfers: Vec<Transfer>,
+        frozen_at_s: f64,
+        mut visit: impl FnMut(f64, ChannelId, &Transfer),
+    ) {
         transfers.sort_by(|left, right| right.start_s.total_cmp(&left.start_s));
         let (mut open_transfers, mut time_s) = (Vec::<Transfer>::new(), f64::NEG_INFINITY);
         while !(transfers.is_empty() && open_transfers.is_empty()) {
@@ -65,22 +73,30 @@ impl ChannelHistory {
                 time_s = next.start_s;
             }
             while let Some(transfer) = transfers.pop_if(|next| next.start_s < time_s + STEP_S) {
-                let get_rank = |transfer: &Transfer| (transfer.is_ordered, transfer.due_s);
-                open_transfers
-                    .insert(open_transfers.partition_point(|other| get_rank(other) <= get_rank(&transfer)), transfer);
+                open_transfers.insert(open_transfers.partition_point(|other| other.due_s <= transfer.due_s), transfer);
             }
-            let mut free_bytes = FxHashMap::default();
+            let get_channel = |transfer: &Transfer| self.phones[transfer.phone].get_value(time_s.min(frozen_at_s));
+            // All ordered transfers of a channel have one share.
+            let get_share_owner = |transfer: &Transfer| (!transfer.is_ordered).then_some(transfer.phone);
+            let mut shares = FxHashMap::<_, FxHashMap<_, f64>>::default();
+            for transfer in &open_transfers {
+                let Some(channel) = get_channel(transfer) else { continue };
+                shares.entry(channel).or_default().insert(get_share_owner(transfer), 0.0);
+            }
+            for (channel, shares) in &mut shares {
+                let byte_count = self.rates[channel].get_value(time_s.min(frozen_at_s)) * STEP_S / shares.len() as f64;
+                shares.values_mut().for_each(|free_bytes| *free_bytes = byte_count);
+            }
             open_transfers.retain_mut(|transfer| {
-                let Some(channel) = self.phones[transfer.phone].get_value(time_s) else { return false };
-                let free_bytes =
-                    free_bytes.entry(channel).or_insert_with(|| self.rates[&channel].get_value(time_s) * STEP_S);
+                let Some(channel) = get_channel(transfer) else { return false };
+                let free_bytes = shares.entry(channel).or_default().entry(get_share_owner(transfer)).or_default();
                 let sent_bytes = transfer.byte_count.min(*free_bytes);
                 *free_bytes -= sent_bytes;
                 transfer.byte_count -= sent_bytes;
                 if transfer.byte_count > 0.0 {
                     visit(time_s, channel, transfer);
                 }
-                transfer.byte_count > 0.0 && (time_s < transfer.due_s || !transfer.is_ordered)
+                transfer.byte_count > 0.0 && time_s < transfer.due_s
             });
             time_s += STEP_S;
         }
@@ -95,7 +111,7 @@ pub(super) fn check_channel_rates(workload: &Workload, summaries: &[RequestSumma
     let (history, first_times) = (ChannelHistory::new(workload), list_first_times(workload));
     // The requests of one phone for one clip can report the same bytes.
     let mut transfers = FxHashMap::<_, Transfer>::default();
-    for &RequestSummary { record, phone, clip, .. } in summaries {
+    for (request, &RequestSummary { record, phone, clip, .. }) in summaries.iter().enumerate() {
         let Some(finish_s) = record.finished_at_s else { continue };
         let (start_s, byte_count) = (first_times[&(phone, clip)], record.get_source_bytes().origin as f64);
         let mut channels = history.phones[phone].list_values(start_s - MOVE_TOLERANCE_S, finish_s + MAX_BURST_S);
@@ -103,98 +119,122 @@ pub(super) fn check_channel_rates(workload: &Workload, summaries: &[RequestSumma
         {
             transfers.insert(
                 (phone, clip),
-                Transfer { phone, start_s, due_s: finish_s + MAX_BURST_S, byte_count, is_ordered: true },
+                Transfer { request, phone, start_s, due_s: finish_s + MAX_BURST_S, byte_count, is_ordered: true },
             );
         }
     }
-    history.run_ideal_schedule(transfers.into_values().collect(), |time_s, channel, transfer| {
+    history.run_ideal_schedule(transfers.into_values().collect(), f64::INFINITY, |time_s, channel, transfer| {
         findings.check_rule(time_s < transfer.due_s, Promise::RateCaps, "channel_over_cap", || {
             format!("the phones of channel {channel} got more origin bytes by {time_s:.3} s than it can carry")
         });
     });
 }
 
-/// The times at which a channel had more accepted work than it could carry, and the events that admission cannot foresee.
-pub(super) struct ChannelOverloads {
-    history: ChannelHistory,
-    deadline_s: f64,
-    /// The deadlines that the ideal schedule misses.
-    missed_deadlines: Vec<(ChannelId, f64)>,
-    /// Each with its start, its end and its description.
-    disturbances: Vec<(ChannelId, f64, f64, &'static str)>,
+/// A deadline that the ideal schedule misses.
+#[derive(Clone, Copy)]
+struct Miss {
+    channel: ChannelId,
+    transfer: Transfer,
 }
 
-impl ChannelOverloads {
-    pub fn new(workload: &Workload, summaries: &[RequestSummary]) -> Self {
-        let (history, scenario) = (ChannelHistory::new(workload), &workload.scenario);
-        let reserve_s = FINAL_RESERVE_S + scenario.tolerated_stall_s;
-        let (mut transfers, mut disturbances, mut missed_deadlines) = (Vec::new(), Vec::new(), Vec::new());
-        for summary @ &RequestSummary { record, phone, start_s, .. } in summaries {
-            let (bytes, end_s) = (record.get_source_bytes(), record.finished_at_s.unwrap_or(f64::INFINITY));
-            if bytes.origin == 0 {
-                continue;
-            }
-            let size_bytes = workload.get_rendition_size(summary.clip, record.rendition) as f64;
-            let received_share = (bytes.cache + bytes.origin + bytes.xor + bytes.plain) as f64 / size_bytes;
-            // A segment of a play is readable only as a whole.
-            let duration = Duration::from_secs_f64(workload.clips[summary.clip].duration_s);
-            let end_times = if summary.play.is_some() { list_segment_end_times(duration).to_vec() } else { Vec::new() };
-            let (received_s, mut position_s) = (received_share * duration.as_secs_f64(), 0.0);
-            for end_s in
-                end_times.iter().map(Duration::as_secs_f64).filter(|&end_s| end_s < received_s).chain([received_s])
-            {
-                transfers.push(Transfer {
-                    phone,
-                    start_s,
-                    due_s: start_s + scenario.deadline_s + position_s - reserve_s,
-                    byte_count: bytes.origin as f64 * (end_s - position_s) / received_s,
-                    is_ordered: workload.phones[phone].reports_channel,
-                });
-                position_s = end_s;
-            }
-            let channels = &history.phones[phone];
-            for time_s in channels.list_change_times().filter(|time_s| (start_s..end_s).contains(time_s)) {
-                let cause = "a phone has roamed to it with an open request";
-                disturbances.extend(channels.get_value(time_s).map(|channel| (channel, time_s, end_s, cause)));
-            }
-            if !workload.phones[phone].reports_channel {
-                let cause = "a phone that does not report it has used it";
-                disturbances
-                    .extend(channels.list_values(start_s, end_s).flatten().map(|id| (id, start_s, end_s, cause)));
-            }
-        }
-        for (&channel, rates) in &history.rates {
-            let is_slower = |&time_s: &f64| rates.get_value(time_s) < to_bytes_per_second(scenario.channel_mbit_s);
-            for time_s in rates.list_change_times().filter(is_slower) {
-                let end_s = rates.list_change_times().find(|&end_s| end_s > time_s).unwrap_or(f64::INFINITY);
-                disturbances.push((channel, time_s, end_s, "other traffic has slowed it"));
-            }
-        }
-        history.run_ideal_schedule(transfers, |time_s, channel, transfer| {
-            missed_deadlines.extend(
-                (transfer.due_s..transfer.due_s + 2.0 * STEP_S).contains(&time_s).then_some((channel, transfer.due_s)),
-            );
-        });
-        Self { history, deadline_s: scenario.deadline_s, missed_deadlines, disturbances }
+/// Finds the requests that no order of service could have saved after an event that followed the admissions.
+pub(super) struct ChannelOverloads<'a> {
+    summaries: &'a [RequestSummary<'a>],
+    history: ChannelHistory,
+    transfers: Vec<Transfer>,
+    /// The time at which each request's phone lost its radio, by request index.
+    radio_losses: &'a [Option<f64>],
+}
+
+impl<'a> ChannelOverloads<'a> {
+    pub fn new(workload: &Workload, summaries: &'a [RequestSummary<'a>], radio_losses: &'a [Option<f64>]) -> Self {
+        let transfers =
+            summaries.iter().enumerate().flat_map(|(index, summary)| list_transfers(workload, index, summary));
+        Self { summaries, history: ChannelHistory::new(workload), transfers: transfers.collect(), radio_losses }
     }
 
-    /// Describes why the channel of `late` could not carry its accepted requests, if a disturbance has caused that.
-    /// The loss of the phone's radio is one if `has_lost_radio`.
-    pub fn describe_overload(&self, late: &RequestSummary, has_lost_radio: bool) -> Option<String> {
-        let channels = Vec::from_iter(self.history.phones[late.phone].list_values(late.start_s, late.due_s).flatten());
-        let is_relevant = |(channel, due_s): &&(ChannelId, f64)| {
-            channels.contains(channel) && (late.start_s..late.due_s).contains(due_s)
+    /// Describes the overload of each of `late_requests` that has one, by request index. The order of service decides
+    /// which request of a full channel is late, so a miss of the ideal schedule explains one late request at most: its
+    /// own, or else one that overlaps it.
+    pub fn describe_overloads(&self, late_requests: &[usize]) -> FxHashMap<usize, String> {
+        let misses = self.list_misses(self.transfers.clone(), f64::INFINITY);
+        let mut unused_misses =
+            Vec::from_iter(misses.iter().filter(|miss| !late_requests.contains(&miss.transfer.request)));
+        let describe_overload = |&index: &usize| {
+            let late = &self.summaries[index];
+            let is_overlapping = |Miss { channel, transfer }: &Miss| {
+                self.history.phones[late.phone].list_values(late.start_s, late.due_s).any(|id| id == Some(*channel))
+                    && transfer.start_s < late.due_s
+                    && late.start_s < transfer.due_s
+            };
+            let Miss { channel, transfer } = match misses.iter().find(|miss| miss.transfer.request == index) {
+                Some(miss) => Some(miss).filter(|miss| !self.is_foreseeable(miss))?,
+                None => {
+                    unused_misses.extract_if(.., |miss| is_overlapping(miss) && !self.is_foreseeable(miss)).next()?
+                }
+            };
+            let cause = "roaming, other traffic or the loss of a radio";
+            let due_s = transfer.due_s;
+            Some((index, format!("at {due_s:.1} s, {cause} has left channel {channel} more bytes than it can carry")))
         };
-        self.missed_deadlines.iter().filter(is_relevant).find_map(|&(channel, due_s)| {
-            let disturbance = self.disturbances.iter().find(|&&(other, start_s, end_s, _)| {
-                other == channel && start_s <= late.due_s && end_s >= due_s - self.deadline_s
-            });
-            let cause = disturbance
-                .map(|&(.., cause)| cause)
-                .or(has_lost_radio.then_some("its phones have lost their radio"))?;
-            Some(format!(
-                "at {due_s:.1} s, channel {channel} has more accepted bytes than it can carry, because {cause}"
-            ))
-        })
+        late_requests.iter().filter_map(describe_overload).collect()
     }
+
+    /// Returns each request's first miss if channels and their rates do not change after `frozen_at_s`.
+    fn list_misses(&self, transfers: Vec<Transfer>, frozen_at_s: f64) -> Vec<Miss> {
+        let (mut misses, mut requests) = (Vec::new(), FxHashSet::default());
+        self.history.run_ideal_schedule(transfers, frozen_at_s, |time_s, channel, &transfer| {
+            if time_s >= transfer.due_s && requests.insert(transfer.request) {
+                misses.push(Miss { channel, transfer });
+            }
+        });
+        misses
+    }
+
+    /// Returns whether `miss` also follows from the conditions at the last admission that has contributed to it.
+    fn is_foreseeable(&self, &Miss { channel, transfer: missed }: &Miss) -> bool {
+        let has_contributed = |other: &&Transfer| {
+            other.is_ordered
+                && missed.is_ordered
+                && other.due_s <= missed.due_s
+                && self.history.phones[other.phone].get_value(other.start_s) == Some(channel)
+        };
+        let start_times = self.transfers.iter().filter(has_contributed).map(|other| other.start_s);
+        let admitted_at_s = start_times.fold(missed.start_s, f64::max);
+        let frozen_at_s = admitted_at_s - REPORT_DELAY_S;
+        let is_known = |other: &&Transfer| {
+            other.start_s <= admitted_at_s
+                && self.radio_losses[other.request].is_none_or(|time_s| time_s <= frozen_at_s)
+        };
+        let misses = self.list_misses(self.transfers.iter().filter(is_known).copied().collect(), frozen_at_s);
+        misses.iter().any(|miss| miss.transfer.request == missed.request && miss.transfer.due_s <= missed.due_s)
+    }
+}
+
+/// Returns the origin bytes of the request with index `request` by deadline, without those that are due after its cancel.
+fn list_transfers(workload: &Workload, request: usize, summary: &RequestSummary) -> Vec<Transfer> {
+    let &RequestSummary { record, phone, clip, start_s, .. } = summary;
+    let bytes = record.get_source_bytes();
+    let size_bytes = workload.get_rendition_size(clip, record.rendition) as f64;
+    let duration_s = workload.clips[clip].duration_s;
+    let received_s = duration_s * (bytes.cache + bytes.origin + bytes.xor + bytes.plain) as f64 / size_bytes;
+    // A segment of a play is readable only as a whole.
+    let end_times = summary.play.iter().flat_map(|_| list_segment_end_times(Duration::from_secs_f64(duration_s)));
+    let end_times = end_times.map(|time| time.as_secs_f64()).filter(|&end_s| end_s < received_s).chain([received_s]);
+    let mut position_s = 0.0;
+    let transfers = end_times.filter(|_| bytes.origin > 0).map(|end_s| {
+        let segment_start_s = std::mem::replace(&mut position_s, end_s);
+        Transfer {
+            request,
+            phone,
+            // The decision and the fetch each take a round trip.
+            start_s: start_s + 2.0 * workload.get_round_trip_s(phone),
+            due_s: start_s + workload.scenario.deadline_s + segment_start_s,
+            byte_count: bytes.origin as f64 * (end_s - segment_start_s) / received_s,
+            is_ordered: workload.phones[phone].reports_channel,
+        }
+    });
+    let is_needed =
+        |transfer: &Transfer| record.outcome == Outcome::Completed || record.finished_at_s >= Some(transfer.due_s);
+    transfers.filter(is_needed).collect()
 }

@@ -64,8 +64,11 @@ struct CellState {
     sharer_count: usize,
     /// The sharers that are not suspended.
     running_sharer_count: usize,
-    is_slow: bool,
-    is_lossy: bool,
+    has_radio: bool,
+    /// The bus's shortfall from `bus_mbit_s`, unless it only stalls.
+    missing_mbit_s: f64,
+    /// The bus's loss above `bus_loss`.
+    excess_loss: f64,
 }
 
 impl CellState {
@@ -73,12 +76,22 @@ impl CellState {
         (share * self.phone_count as f64) as usize
     }
 
+    fn is_degraded(&self) -> bool {
+        self.missing_mbit_s > 0.0 || self.excess_loss > 0.0
+    }
+
     fn has_lost_radio(&self) -> bool {
-        self.running_sharer_count == 0 || self.is_slow || self.is_lossy
+        self.has_radio && (self.running_sharer_count == 0 || self.is_degraded())
+    }
+
+    fn is_worse_than(&self, previous: &Self) -> bool {
+        self.missing_mbit_s > previous.missing_mbit_s
+            || self.excess_loss > previous.excess_loss
+            || (self.running_sharer_count == 0 && previous.running_sharer_count > 0)
     }
 
     fn has_failed(&self, min_sharer_share: f64) -> bool {
-        self.is_slow || self.is_lossy || self.sharer_count < self.count_phones(min_sharer_share)
+        self.is_degraded() || self.sharer_count < self.count_phones(min_sharer_share)
     }
 }
 
@@ -108,10 +121,12 @@ impl<'a> VenueState<'a> {
             is_malicious: false,
             loss: None,
         };
+        let parameters = workload.scenario.build_parameters();
+        let build_cell = |cell| CellState { has_radio: parameters.has_radio_in(CellId(cell)), ..CellState::default() };
         let mut venue = Self {
             scenario: &workload.scenario,
             phones: workload.phones.iter().map(build_state).collect(),
-            cells: vec![CellState::default(); workload.scenario.cell_count as usize],
+            cells: (0..workload.scenario.cell_count).map(build_cell).collect(),
             move_times: VecDeque::new(),
             malicious_count: 0,
             receiver_losses: Vec::new(),
@@ -146,17 +161,17 @@ impl<'a> VenueState<'a> {
         let cell_count = self.cells.len();
         let get_indexes = |cell: Option<CellId>| cell.map_or(0..cell_count, |id| id.0 as usize..id.0 as usize + 1);
         match kind {
-            BusLoss { cell, loss } => {
-                self.cells[get_indexes(cell)].iter_mut().for_each(|cell| cell.is_lossy = loss > self.scenario.bus_loss)
-            }
+            BusLoss { cell, loss } => self.cells[get_indexes(cell)]
+                .iter_mut()
+                .for_each(|cell| cell.excess_loss = (loss - self.scenario.bus_loss).max(0.0)),
             BusRate { cell, mbit_s } => {
                 let stall_end_s = time_s + self.scenario.tolerated_stall_s + TIME_RESOLUTION_S;
                 let is_full_rate = |mbit_s| mbit_s >= self.scenario.bus_mbit_s;
                 let is_stall = later_events.iter().take_while(|event| event.time_s <= stall_end_s).any(
                     |event| matches!(event.kind, BusRate { cell: other, mbit_s } if other == cell && is_full_rate(mbit_s)),
                 );
-                let is_slow = !is_full_rate(mbit_s) && !is_stall;
-                self.cells[get_indexes(cell)].iter_mut().for_each(|cell| cell.is_slow = is_slow);
+                let missing_mbit_s = if is_stall { 0.0 } else { (self.scenario.bus_mbit_s - mbit_s).max(0.0) };
+                self.cells[get_indexes(cell)].iter_mut().for_each(|cell| cell.missing_mbit_s = missing_mbit_s);
             }
             CoordinatorCrash { .. } | CoordinatorPause { .. } => self.stopped_replica_count += 1,
             CoordinatorPartition { .. } => self.partitioned_replica_count += 1,
@@ -232,8 +247,9 @@ impl<'a> VenueState<'a> {
 
     /// Tests the faults of which the envelope has one at a time. A cell below `min_sharer_share` counts as failed.
     fn find_peer_excess(&self, min_sharer_share: f64) -> Option<Excess> {
-        let working_cells = self.cells.iter().filter(|cell| !cell.has_failed(min_sharer_share));
-        let failed_count = self.cells.len() - working_cells.clone().count();
+        let radio_cells = self.cells.iter().filter(|cell| cell.has_radio);
+        let working_cells = radio_cells.clone().filter(|cell| !cell.has_failed(min_sharer_share));
+        let failed_count = radio_cells.count() - working_cells.clone().count();
         let tolerated_count = self.scenario.count_tolerated_outages() as usize;
         if failed_count > tolerated_count {
             return Some(Excess::FailedCells(failed_count, tolerated_count));
@@ -253,7 +269,7 @@ impl<'a> VenueState<'a> {
     /// Returns what concerns every request. A cell that is a little short of sharers concerns only its own.
     fn find_venue_excess(&self, time_s: f64) -> Option<Excess> {
         self.find_server_excess()
-            .or_else(|| self.find_defect_excess())
+            .or_else(|| self.find_defect_excess().filter(|_| self.cells.iter().any(|cell| cell.has_radio)))
             .or_else(|| self.find_move_excess(time_s))
             .or_else(|| self.find_peer_excess(self.get_sharer_share(1.0) / 2.0))
     }
@@ -262,7 +278,7 @@ impl<'a> VenueState<'a> {
     fn find_sharer_excess(&self, cell: CellId) -> Option<Excess> {
         let (state, min_share) = (self.cells[cell.0 as usize], self.get_sharer_share(1.0));
         let (count, limit) = (state.sharer_count, state.count_phones(min_share));
-        let is_excess = count < limit && self.find_peer_excess(min_share).is_some();
+        let is_excess = state.has_radio && count < limit && self.find_peer_excess(min_share).is_some();
         is_excess.then_some(Excess::Sharers { cell, count, phone_count: state.phone_count, limit })
     }
 }
@@ -274,6 +290,10 @@ pub(super) struct ExcessHistory {
     sharer_losses: Vec<Vec<(f64, Excess)>>,
     /// The periods, each longer than a stall, in which a cell lacks a part of its radio or has no running sharer.
     radio_losses: Vec<Vec<Range<f64>>>,
+    /// The times at which each cell's radio has become worse, or its last sharer has stopped.
+    degradation_times: Vec<Vec<f64>>,
+    has_radio: Vec<bool>,
+    tolerated_stall_s: f64,
 }
 
 impl ExcessHistory {
@@ -282,11 +302,16 @@ impl ExcessHistory {
         let (mut venue, mut sharer_losses) = (Timeline::new(None), vec![Vec::new(); state.cells.len()]);
         let list_initial_loss = |cell: &CellState| Vec::from_iter(cell.has_lost_radio().then_some(f64::MIN..f64::MAX));
         let mut radio_losses = Vec::from_iter(state.cells.iter().map(list_initial_loss));
+        let (mut previous_cells, mut degradation_times) = (state.cells.clone(), vec![Vec::new(); state.cells.len()]);
         for (index, &event) in workload.events.iter().enumerate() {
             let (time_s, later_events) = (event.time_s, &workload.events[index + 1..]);
             venue.push(time_s, state.apply_event(event, later_events).map(|excess| (time_s, excess)));
             if later_events.first().is_none_or(|next| next.time_s > time_s) {
                 venue.push(time_s, state.find_venue_excess(time_s).map(|excess| (time_s, excess)));
+                for ((times, previous), cell) in degradation_times.iter_mut().zip(&mut previous_cells).zip(&state.cells)
+                {
+                    times.extend(cell.is_worse_than(&std::mem::replace(previous, *cell)).then_some(time_s));
+                }
                 for (periods, cell) in radio_losses.iter_mut().zip(&state.cells) {
                     match (periods.last_mut().filter(|period| period.end > time_s), cell.has_lost_radio()) {
                         (Some(period), false) => period.end = time_s,
@@ -303,16 +328,28 @@ impl ExcessHistory {
         }
         let max_stall_s = workload.scenario.tolerated_stall_s + TIME_RESOLUTION_S;
         radio_losses.iter_mut().for_each(|periods| periods.retain(|period| period.end - period.start > max_stall_s));
-        Self { venue, sharer_losses, radio_losses }
+        let has_radio = state.cells.iter().map(|cell| cell.has_radio).collect();
+        let tolerated_stall_s = workload.scenario.tolerated_stall_s;
+        Self { venue, sharer_losses, radio_losses, degradation_times, has_radio, tolerated_stall_s }
     }
 
-    /// Returns the first time in `period` at which a request's phone, which is in `cells`, has lost a part of its radio.
+    /// Returns the first time in `period` at which a request's phone, which is in `cells`, loses a part of the radio
+    /// that it had at its admission. Admission must allow for an earlier loss, unless that still looks like a stall.
     pub fn find_radio_loss(&self, period: Range<f64>, cells: &Timeline<CellId>) -> Option<f64> {
-        let get_losses = |cell: CellId| &self.radio_losses[cell.0 as usize];
-        let loss_times = cells.list_values(period.start, period.end).flat_map(get_losses).map(|loss| loss.start);
-        let times = loss_times.chain(cells.list_change_times()).chain([period.start]);
-        let is_lost = |time_s: &f64| get_losses(cells.get_value(*time_s)).iter().any(|loss| loss.contains(time_s));
-        times.filter(|time_s| period.contains(time_s) && is_lost(time_s)).reduce(f64::min)
+        let is_lost =
+            |cell: CellId, time_s| self.radio_losses[cell.0 as usize].iter().any(|loss| loss.contains(&time_s));
+        let degradations = cells.list_values(period.start, period.end).flat_map(|cell| {
+            let times = self.degradation_times[cell.0 as usize].iter();
+            let times = times.filter(|&&time_s| time_s + self.tolerated_stall_s >= period.start);
+            times.map(|time_s| time_s.max(period.start)).filter(move |&time_s| cells.get_value(time_s) == cell)
+        });
+        let moves = cells.list_change_times().filter(|&time_s| {
+            let previous = cells.get_value(time_s - TIME_RESOLUTION_S);
+            self.has_radio[previous.0 as usize] && !is_lost(previous, time_s)
+        });
+        let is_loss = |time_s: &f64| period.contains(time_s) && is_lost(cells.get_value(*time_s), *time_s);
+        let has_radio = self.has_radio[cells.get_value(period.start).0 as usize];
+        degradations.chain(moves).filter(is_loss).reduce(f64::min).filter(|_| has_radio)
     }
 
     /// Describes a limit that is exceeded between `start_s` and `end_s` for a request whose phone is in `cells`.

@@ -46,11 +46,14 @@ pub(super) fn check_link_rates(workload: &Workload, summaries: &[RequestSummary]
 pub(super) struct InterruptedRequest<'a> {
     pub summary: &'a RequestSummary<'a>,
     pub readable_bytes: u64,
+    /// What the origins had delivered before the loss.
+    pub earlier_origin_bytes: u64,
     pub overdue_records: &'a [OverdueRecord],
 }
 
 impl InterruptedRequest<'_> {
-    /// Returns the bytes that were due by `due_s`, and that the bus had not delivered by their deadline.
+    /// Returns the bytes that were due by `due_s`, that the phone lacked at the loss, and that the bus had not
+    /// delivered by their deadline.
     /// The records have no time for each byte, so this is the smaller of two upper bounds.
     fn count_remaining_bytes(&self, workload: &Workload, due_s: f64) -> f64 {
         let summary = self.summary;
@@ -67,7 +70,9 @@ impl InterruptedRequest<'_> {
         let is_at_deadline = |record: &&OverdueRecord| record.time_s >= summary.due_s - DEADLINE_TOLERANCE_S;
         // Without a record, the bus counts as having delivered all of its bytes in time.
         let record = self.overdue_records.iter().find(is_at_deadline).filter(|_| summary.due_s <= due_s);
-        unreadable_bytes.min(record.map_or(bytes.origin, |record| record.missing_bytes + record.origin_bytes) as f64)
+        let (missing_bytes, origin_bytes) =
+            record.map_or((0, bytes.origin), |record| (record.missing_bytes, record.origin_bytes));
+        unreadable_bytes.min((missing_bytes + origin_bytes.saturating_sub(self.earlier_origin_bytes)) as f64)
     }
 }
 

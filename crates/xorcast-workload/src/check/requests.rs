@@ -7,6 +7,7 @@ use rustc_hash::FxHashMap;
 use xorcast_proto::{CellId, Rendition};
 
 use super::Promise::{ConsistentRecords, Deadline, Integrity, NoSilentDrop};
+use super::channels::ChannelOverloads;
 use super::envelope::ExcessHistory;
 use super::links::{InterruptedRequest, exceeds_link};
 use super::playback::{compute_playback_start_s, is_progress_valid, read_progress};
@@ -16,8 +17,8 @@ use super::versions::{check_versions, get_publish_time_s};
 use super::{EVENT_TOLERANCE_S, Findings, Promise, TIME_RESOLUTION_S};
 use crate::timeline::Timeline;
 use crate::{
-    EventKind, Outcome, OverdueRecord, RequestRecord, VersionRecord, Workload, WorkloadError, read_records,
-    visit_records,
+    EventKind, OriginProgressRecord, Outcome, OverdueRecord, RequestRecord, VersionRecord, Workload, WorkloadError,
+    read_records, visit_records,
 };
 
 pub(crate) const MAX_REFUSAL_DELAY_S: f64 = 3.0 + EVENT_TOLERANCE_S;
@@ -154,15 +155,26 @@ pub(super) fn check_requests<'a>(
         let mut overdue_records: FxHashMap<_, Vec<OverdueRecord>> = FxHashMap::default();
         visit_records(directory, |row: OverdueRecord| overdue_records.entry(row.request_index).or_default().push(row))?;
         let history = ExcessHistory::new(workload);
-        let overloads = workload.has_channels().then(|| super::channels::ChannelOverloads::new(workload, &summaries));
+        let find_radio_loss = |&RequestSummary { record, start_s, phone, .. }: &RequestSummary| {
+            history.find_radio_loss(start_s..record.finished_at_s?, &cells[phone])
+        };
+        let radio_losses = Vec::from_iter(summaries.iter().map(find_radio_loss));
+        let mut overloads = match workload.has_channels() {
+            true => ChannelOverloads::new(workload, &summaries, &radio_losses).describe_overloads(&late_requests),
+            false => FxHashMap::default(),
+        };
+        let mut origin_progress: FxHashMap<_, Vec<OriginProgressRecord>> = FxHashMap::default();
+        visit_records(directory, |row: OriginProgressRecord| {
+            origin_progress.entry(row.request_index).or_default().push(row)
+        })?;
         let (verdict, mut excesses) = (&mut findings.0[Deadline as usize], Vec::new());
-        for late @ &RequestSummary { start_s, due_s, phone, record, .. } in
-            late_requests.iter().map(|&index| &summaries[index])
-        {
-            // A venue without a bus has no radio to lose.
-            let finish_s = record.finished_at_s.filter(|_| workload.scenario.bus_mbit_s > 0.0).unwrap_or(start_s);
-            let radio_loss = history.find_radio_loss(start_s..due_s.min(finish_s), &cells[phone]);
-            let link_excess = radio_loss.filter(|&loss_s| {
+        for &late_index in &late_requests {
+            let late @ &RequestSummary { start_s, due_s, phone, .. } = &summaries[late_index];
+            let link_excess = radio_losses[late_index].filter(|&loss_s| loss_s < due_s).filter(|&loss_s| {
+                let count_origin_bytes = |index| {
+                    let rows = origin_progress.get(&index).into_iter().flatten();
+                    rows.take_while(|row| row.time_s <= loss_s).last().map_or(0, |row| row.origin_bytes)
+                };
                 let count_readable_bytes = |index| {
                     let rows = progress.get(&index).into_iter().flatten();
                     rows.take_while(|row| row.0 <= loss_s).last().map_or(0, |row| row.1)
@@ -171,6 +183,7 @@ pub(super) fn check_requests<'a>(
                 let requests = Vec::from_iter(requests.map(|(index, summary)| InterruptedRequest {
                     summary,
                     readable_bytes: count_readable_bytes(index),
+                    earlier_origin_bytes: count_origin_bytes(index),
                     overdue_records: overdue_records.get(&index).map_or(&[], Vec::as_slice),
                 }));
                 let own_pauses = pauses.get(&phone).map_or(&[][..], Vec::as_slice);
@@ -178,8 +191,7 @@ pub(super) fn check_requests<'a>(
             });
             verdict.slow_link_count += u64::from(link_excess.is_some());
             let describe = |loss_s| format!("at {loss_s:.1} s, a phone whose link is too slow loses its radio");
-            let overload =
-                overloads.as_ref().and_then(|overloads| overloads.describe_overload(late, radio_loss.is_some()));
+            let overload = overloads.remove(&late_index);
             verdict.full_channel_count += u64::from(overload.is_some() && link_excess.is_none());
             excesses.push(
                 history.describe_excess(start_s, due_s, &cells[phone]).or(link_excess.map(describe)).or(overload),
