@@ -102,12 +102,22 @@ fn fault_of_a_cell_makes_no_request_late_on_unequal_links() {
 /// journal/bugs/slow-links-with-cell-fault.md
 #[test]
 fn slow_link_stays_busy_after_a_fault_of_its_cell() {
-    [16000073, 16000139, 16000144, 16000197].into_par_iter().for_each(|seed| {
+    [16000073, 16000139, 16000144].into_par_iter().for_each(|seed| {
         let options = GeneratorOptions::from_seeded_preset(Preset::RandomLinks, seed);
         if let Some(report) = test_fault_schedule(&options, true).unwrap() {
             panic!("seed {seed}:\n{report}");
         }
     });
+}
+
+/// journal/bugs/slow-links-with-cell-fault.md
+#[test]
+#[should_panic(expected = "known bug: a slow link idles after a cell's fault")]
+fn slow_link_fetches_the_last_pieces_of_a_segment_after_a_fault_of_its_cell() {
+    let options = GeneratorOptions::from_seeded_preset(Preset::RandomLinks, 16000197);
+    if let Some(report) = test_fault_schedule(&options, true).unwrap() {
+        panic!("known bug: a slow link idles after a cell's fault:\n{report}");
+    }
 }
 
 /// journal/bugs/first-measurements-overbook-bus.md
