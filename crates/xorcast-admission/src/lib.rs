@@ -43,7 +43,9 @@ pub use playback_price::{DueWork, PlaybackLoad, compute_playback_price};
 pub use price::{Capacity, compute_price};
 pub use rate_meter::RateMeter;
 pub use reservation::{Reservation, ReservationState, SilentWork};
-pub use schedule::{Conditions, FlowMaxima, Work, compute_schedule, list_transmission_counts};
+pub use schedule::{
+    Conditions, FlowMaxima, Work, compute_schedule, list_transmission_counts, measure_bus_occupancy, measure_bus_work,
+};
 pub use supply::{CacheDispersion, HolderHistogram, compute_piece_yield, estimate_surviving_share};
 pub use takeover::InheritedLoad;
 pub use watch_times::WatchTimes;

@@ -65,17 +65,6 @@ impl Assessment {
 }
 
 impl Envelope {
-    /// Returns the highest share of the bus that plain multicast takes by the deadline of `first_position` or a later one.
-    pub fn measure_bus_occupancy(&self, conditions: Conditions, demands: &[Demand], first_position: usize) -> f64 {
-        let mut total_count = 0.0;
-        let measure_prefix = |work: Work| {
-            total_count += work.transmission_count;
-            if total_count > 0.0 { total_count / (total_count + work.bus_slack).max(0.0) } else { 0.0 }
-        };
-        let schedule = compute_schedule(self, conditions, Scenario::Nominal, demands);
-        schedule.into_iter().map(measure_prefix).skip(first_position).fold(0.0, f64::max)
-    }
-
     /// Lowers each `foreign_request_count` as far as the other cells' loads in `ledger` contradict it. That count is a
     /// forecast, and a mover shares an origin copy only with requests that its new cell has accepted and booked.
     pub fn limit_foreign_requests(&self, ledger: &OriginLedger, state: &CellState, demands: &mut [Demand]) {

@@ -123,6 +123,16 @@ fn find_nonzero_words(block: Block) -> u8 {
     mask
 }
 
+/// Returns one bit for each of up to 64 `values` that is in `start..end`.
+#[inline(always)]
+fn find_values(values: &[f32], start: f32, end: f32) -> u64 {
+    let mut mask = 0;
+    for (index, value) in values.iter().enumerate() {
+        mask |= u64::from((*value >= start) & (*value < end)) << index;
+    }
+    mask
+}
+
 /// Removes the lowest bit of `word`, and returns its index.
 #[inline(always)]
 fn pop_bit(word: &mut u64) -> Option<usize> {
@@ -168,6 +178,37 @@ vectorize! {
         count_common_bits([left, right, mask], |_, _| ())
     }
 
+    /// Sets each of `counts` to the indexes that its row of `matrix` has in common with `mask`.
+    pub fn count_rows(matrix: &BitMatrix, mask: &[u64], counts: &mut [u32]) {
+        for (row, count) in counts.iter_mut().enumerate() {
+            *count = count_common_bits([matrix.get_row(row), mask], |_, _| ());
+        }
+    }
+
+    /// Returns those of `rows`, a bit set of the first rows of `matrix`, that intersect `set`.
+    pub fn filter_rows(matrix: &BitMatrix, rows: u8, set: &[u64]) -> u8 {
+        let (mut untested_rows, mut common_rows) = (u64::from(rows), 0);
+        while let Some(row) = pop_bit(&mut untested_rows) {
+            common_rows |= u8::from(has_common_bit([matrix.get_row(row), set])) << row;
+        }
+        common_rows
+    }
+
+    /// Returns the indexes of `set` that are in `all`, those that are in `any`, and the size of `any`.
+    /// Then intersects `all` with `set`, and adds the indexes of `set` that are in `mask` to `any`.
+    pub fn accumulate_set(all: &mut [u64], any: &mut [u64], set: &[u64], mask: &[u64]) -> [u32; 3] {
+        let counts = [[&*all, set], [&*any, set], [&*any, &*any]];
+        let counts = [
+            count_common_bits(counts[0], |_, _| ()),
+            count_common_bits(counts[1], |_, _| ()),
+            count_common_bits(counts[2], |_, _| ()),
+        ];
+        update_words(all, set, |word, other| word & other);
+        unite(any, set);
+        update_words(any, mask, |word, other| word & other);
+        counts
+    }
+
     /// Replaces the contents of `target` with the intersection of `sets`, and returns its size.
     pub fn assign_intersection(target: &mut Vec<u64>, sets: &[&[u64]; 4]) -> u32 {
         store_common_bits(target, *sets)
@@ -176,6 +217,16 @@ vectorize! {
     /// Like [`assign_intersection`], for two sets.
     pub fn assign_common(target: &mut Vec<u64>, left: &[u64], right: &[u64]) -> u32 {
         store_common_bits(target, [left, right])
+    }
+
+    /// Replaces the contents of `target` with the indexes of the `values` in `start..end`. Its last block can be partial.
+    pub fn assign_band(target: &mut Vec<u64>, values: &[f32], start: f32, end: f32) {
+        let (chunks, remainder) = values.as_chunks::<64>();
+        target.resize(chunks.len() + 1, 0);
+        for (word, chunk) in target.iter_mut().zip(chunks) {
+            *word = find_values(chunk, start, end);
+        }
+        target[chunks.len()] = find_values(remainder, start, end);
     }
 
     /// Returns the highest index that is in both sets.
@@ -228,9 +279,8 @@ vectorize! {
 
 /// Returns the set of all indexes below `bit_count`.
 pub fn create_full(bit_count: usize) -> Vec<u64> {
-    let mut words = vec![u64::MAX; count_words(bit_count)];
-    (bit_count..words.len() * 64).for_each(|index| remove(&mut words, index));
-    words
+    let get_word = |index: usize| u64::MAX.unbounded_shr((64 * (index + 1)).saturating_sub(bit_count) as u32);
+    (0..count_words(bit_count)).map(get_word).collect()
 }
 
 /// Iterates over the set's indexes in ascending order.
@@ -245,8 +295,9 @@ pub fn iterate_from(words: &[u64], start: usize) -> impl Iterator<Item = usize> 
     (start..words.len()).chain(0..start).flat_map(|word_index| iterate_word(word_index, words[word_index]))
 }
 
+/// Iterates over the indexes of `word`, which is at `word_index` in its set.
 #[inline]
-fn iterate_word(word_index: usize, mut word: u64) -> impl Iterator<Item = usize> {
+pub fn iterate_word(word_index: usize, mut word: u64) -> impl Iterator<Item = usize> {
     std::iter::from_fn(move || Some(word_index * 64 + pop_bit(&mut word)?))
 }
 

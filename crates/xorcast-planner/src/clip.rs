@@ -12,10 +12,11 @@ use xorcast_proto::{ContentId, Hash, Layout, PieceIndex, Role, SubsetFamily, Tim
 
 use crate::bits::{self, BitMatrix};
 use crate::demands::MIN_DELIVERY_RATIO;
+use crate::holder_counts::HolderCounts;
 use crate::phones::{Phone, PhoneSlot, PhoneTable};
 use crate::request::RequestSlot;
 use crate::segments::SegmentTable;
-use crate::{PlacementView, RequestSpec};
+use crate::{PlacementRecord, PlacementView, RequestSpec};
 
 /// A clip counts as surviving if the loss of all its completed copies is less probable than this.
 const NEGLIGIBLE_PROBABILITY: f64 = 0.001;
@@ -41,11 +42,11 @@ struct Source {
 }
 
 impl Source {
-    fn from_view(view: &dyn PlacementView, phone: &Phone, content: ContentId) -> Self {
+    fn new(record: Option<PlacementRecord>, phone: &Phone, content: ContentId) -> Self {
         let offer = phone.completed_clips.iter().find(|clip| clip.content == content);
         let (encoded_piece_count, is_copy_withdrawn) =
             offer.map_or((0, false), |offer| (offer.piece_count, offer.is_withdrawn));
-        match view.get_record(phone.id, content) {
+        match record {
             Some(record) => Self {
                 role: record.role,
                 prefix_length: record.prefix_length,
@@ -60,6 +61,10 @@ impl Source {
 
     fn count_cached_pieces(&self) -> u32 {
         self.prefix_length.saturating_sub(self.retracted.len() as u32)
+    }
+
+    fn has_withdrawal(&self) -> bool {
+        self.kept_length < self.prefix_length || self.is_copy_withdrawn
     }
 }
 
@@ -101,8 +106,10 @@ pub struct Clip {
     /// For each request slot, the pieces that the requester can cancel from an XOR.
     side_information: BitMatrix,
     sources: Vec<Source>,
-    /// Parallels `sources`: the held pieces that the phone has withdrawn. Each refresh and admission reads them.
+    /// Parallels `sources`: the held pieces that the phone has withdrawn.
     withdrawn_pieces: Vec<OnceLock<Box<[PieceIndex]>>>,
+    /// Counts the sharers that are not in `uncached_holders`, as of the last [`Self::count_caching_sharers`].
+    counts: HolderCounts,
     /// Phones that hold pieces outside their cache.
     uncached_holders: Vec<u64>,
     /// Phones that count as holding nothing, because every requester discards their frames.
@@ -120,7 +127,10 @@ impl Clip {
         let (layout, source_piece_count) = (view.get_layout(spec.content), spec.count_source_pieces());
         let bus_piece_count = Self::count_bus_pieces(source_piece_count, layout, delivery_ratio);
         let mut sources = vec![Source::default(); phones.get_sharers().len() * 64];
-        phones.iter().for_each(|(slot, phone)| sources[slot] = Source::from_view(view, phone, spec.content));
+        let records = view.list_records(&Vec::from_iter(phones.iter().map(|(_, phone)| phone.id)), spec.content);
+        for ((slot, phone), record) in phones.iter().zip(records) {
+            sources[slot] = Source::new(record, phone, spec.content);
+        }
         let cached_count: f64 = sources.iter().map(|source| f64::from(source.count_cached_pieces())).sum();
         Self {
             content: spec.content,
@@ -144,6 +154,7 @@ impl Clip {
             side_information: BitMatrix::new(0, bits::count_words(bus_piece_count)),
             withdrawn_pieces: vec![OnceLock::new(); sources.len()],
             sources,
+            counts: HolderCounts::default(),
             uncached_holders: vec![0; phones.get_sharers().len()],
             ignored_senders: Vec::new(),
             refreshed_at: None,
@@ -183,6 +194,7 @@ impl Clip {
         }
         self.holders = BitMatrix::new(self.bus_piece_count, self.uncached_holders.len());
         self.held_pieces.reserve_rows(self.sources.len());
+        self.counts = HolderCounts::new(self.bus_piece_count);
         let placed_count = self.layout.map_or(0, |layout| layout.placed_piece_count);
         let placed_pieces = bits::create_full(self.bus_piece_count.min(placed_count as usize));
         let mut full_holders = vec![0; self.uncached_holders.len()];
@@ -209,13 +221,13 @@ impl Clip {
         self.uncached_holders.resize(word_count, 0);
         self.sources.resize(word_count * 64, Source::default());
         self.withdrawn_pieces.resize(word_count * 64, OnceLock::new());
-        let source = Source::from_view(view, &phones[slot], self.content);
+        let source = Source::new(view.get_record(phones[slot].id, self.content), &phones[slot], self.content);
         if source == self.sources[slot] {
             return false;
         }
+        self.forget_counted_pieces(slot);
         self.layout = self.layout.or_else(|| view.get_layout(self.content));
         let previous = std::mem::replace(&mut self.sources[slot], source);
-        self.withdrawn_pieces[slot].take();
         if previous.prefix_length > 0 || bits::contains(&self.uncached_holders, slot) {
             self.reload_source(slot);
         } else if self.is_loaded {
@@ -247,7 +259,8 @@ impl Clip {
     }
 
     pub fn remove_relayed_pieces(&mut self, slot: PhoneSlot, pieces: &[PieceIndex]) {
-        pieces.iter().for_each(|&piece| bits::remove(self.holders.get_row_mut(piece.into()), slot));
+        let uncached = pieces.iter().filter(|&&piece| !bits::contains(self.held_pieces.get_row(slot), piece.into()));
+        uncached.for_each(|&piece| bits::remove(self.holders.get_row_mut(piece.into()), slot));
         self.invalidate_availability();
     }
 
@@ -268,7 +281,7 @@ impl Clip {
             self.invalidate_availability();
         }
         self.reload_count += 1;
-        self.withdrawn_pieces[slot].take();
+        self.forget_counted_pieces(slot);
         if self.is_loaded {
             // Each row of `holders` is a cache miss, and a phone caches few of the pieces.
             if has_uncached_pieces {
@@ -322,38 +335,54 @@ impl Clip {
         pieces.extend((0..self.bus_piece_count.min(encoded_count as usize)).map(|piece| piece as PieceIndex));
     }
 
-    /// Returns for each piece how many of `phones` hold it and have withdrawn it. It is empty if none has.
-    fn count_withdrawing_holders(&self, phones: &[u64]) -> Vec<u32> {
-        let (mut counts, mut pieces) = (Vec::new(), Vec::new());
-        let has_withdrawal =
-            |(_, source): &(usize, &Source)| source.kept_length < source.prefix_length || source.is_copy_withdrawn;
-        for (slot, source) in self.sources.iter().enumerate().filter(has_withdrawal) {
-            if self.is_loaded && bits::contains(phones, slot) {
-                let list_withdrawn_pieces = || {
-                    let encoded_count = if source.is_copy_withdrawn { 0 } else { source.encoded_piece_count };
-                    self.list_source_pieces(source, (source.kept_length, encoded_count), &mut pieces);
-                    let mut withdrawn = self.held_pieces.get_row(slot).to_vec();
-                    pieces.iter().for_each(|&piece| bits::remove(&mut withdrawn, piece.into()));
-                    bits::iterate(&withdrawn).map(|piece| piece as PieceIndex).collect()
-                };
-                counts.resize(self.bus_piece_count, 0);
-                let withdrawn = self.withdrawn_pieces[slot].get_or_init(list_withdrawn_pieces);
-                withdrawn.iter().for_each(|&piece| counts[usize::from(piece)] += 1);
-            }
+    fn get_withdrawn_pieces(&self, slot: PhoneSlot) -> &[PieceIndex] {
+        let source = &self.sources[slot];
+        if !source.has_withdrawal() {
+            return &[];
         }
-        counts
+        self.withdrawn_pieces[slot].get_or_init(|| {
+            let (mut withdrawn, mut kept) = (self.held_pieces.get_row(slot).to_vec(), Vec::new());
+            let encoded_count = if source.is_copy_withdrawn { 0 } else { source.encoded_piece_count };
+            self.list_source_pieces(source, (source.kept_length, encoded_count), &mut kept);
+            kept.iter().for_each(|&piece| bits::remove(&mut withdrawn, piece.into()));
+            bits::iterate(&withdrawn).map(|piece| piece as PieceIndex).collect()
+        })
     }
 
-    /// Returns the pieces that every sharer that holds them has withdrawn, or `None` if there are no withdrawals.
-    pub fn collect_withdrawn_pieces(&self, phones: &PhoneTable) -> Option<Vec<u64>> {
-        let counts = Some(self.count_withdrawing_holders(phones.get_sharers())).filter(|counts| !counts.is_empty())?;
-        let mut withdrawn = vec![0; self.available.len()];
-        for (piece, (row, count)) in self.holders.rows().zip(counts).enumerate() {
-            if count > 0 && bits::count_common(row, phones.get_sharers()) <= count {
-                bits::insert(&mut withdrawn, piece);
+    /// It must precede each change of the source or the held pieces of `slot`.
+    fn forget_counted_pieces(&mut self, slot: PhoneSlot) {
+        let withdrawn = self.withdrawn_pieces[slot].take().unwrap_or_default();
+        if self.counts.has_phone(slot) {
+            self.counts.toggle_phone(slot, self.held_pieces.get_row(slot), &withdrawn);
+        }
+    }
+
+    /// Brings `counts` up to date, and returns its phones.
+    fn count_caching_sharers(&mut self, phones: &PhoneTable) -> Vec<u64> {
+        let (mut caching_sharers, mut counts) = (phones.get_sharers().to_vec(), std::mem::take(&mut self.counts));
+        bits::subtract(&mut caching_sharers, &self.uncached_holders);
+        let matrices = (&self.holders, &self.held_pieces);
+        counts.select_phones(&caching_sharers, matrices, |slot| self.get_withdrawn_pieces(slot));
+        self.counts = counts;
+        caching_sharers
+    }
+
+    /// Returns the pieces that every sharer that holds them has withdrawn, or `None` if there are none.
+    pub fn collect_withdrawn_pieces(&mut self, phones: &PhoneTable) -> Option<Vec<u64>> {
+        self.is_loaded.then(|| self.count_caching_sharers(phones))?;
+        let mut withdrawn_counts = self.counts.withdrawn_counts.clone();
+        for slot in bits::iterate(&self.uncached_holders).filter(|&slot| phones.is_sharer(slot)) {
+            self.get_withdrawn_pieces(slot).iter().for_each(|&piece| withdrawn_counts[usize::from(piece)] += 1);
+        }
+        let mut withdrawn = None;
+        for (piece, (&held_count, count)) in self.counts.held_counts.iter().zip(withdrawn_counts).enumerate() {
+            if count >= held_count.max(1)
+                && bits::count_common(self.holders.get_row(piece), phones.get_sharers()) <= count
+            {
+                bits::insert(withdrawn.get_or_insert_with(|| vec![0; self.available.len()]), piece);
             }
         }
-        Some(withdrawn)
+        withdrawn
     }
 
     pub fn load_side_information(&mut self, request: RequestSlot, phone: PhoneSlot, pieces: &mut Vec<PieceIndex>) {
@@ -417,17 +446,15 @@ impl Clip {
         }
         self.refreshed_at = Some((now, phones.change_count() + self.reload_count, uncached_holder_count));
         // A phone's uncached pieces are lost together, so they count only if there are many completed copies.
-        let mut caching_sharers = phones.get_sharers().to_vec();
-        bits::subtract(&mut caching_sharers, &self.uncached_holders);
-        let (mut histogram, withdrawing_counts) =
-            (HolderHistogram::default(), self.count_withdrawing_holders(&caching_sharers));
+        let caching_sharers = self.count_caching_sharers(phones);
+        let mut histogram = HolderHistogram::default();
         self.available.fill(0);
-        for (piece, row) in self.holders.rows().enumerate() {
-            let holder_count = bits::count_common(row, &caching_sharers) as usize;
-            if holder_count > 0 || (uncached_holder_count > 0 && bits::intersects(row, phones.get_sharers())) {
-                let kept_count =
-                    holder_count.saturating_sub(withdrawing_counts.get(piece).map_or(0, |&count| count as usize));
-                histogram.add_piece(kept_count);
+        let has_uncached_holder =
+            |piece| uncached_holder_count > 0 && bits::intersects(self.holders.get_row(piece), phones.get_sharers());
+        let counts = self.counts.held_counts.iter().zip(&self.counts.withdrawn_counts);
+        for (piece, (&held_count, &withdrawn_count)) in counts.enumerate() {
+            if held_count > 0 || has_uncached_holder(piece) {
+                histogram.add_piece((held_count - withdrawn_count) as usize);
                 bits::insert(&mut self.available, piece);
             }
         }

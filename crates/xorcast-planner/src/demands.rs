@@ -87,6 +87,11 @@ impl Cell {
                 - request.get_next_deadline().seconds_since(now - request.delivery.silence_shift);
             let fetch_delay_s =
                 f64::from(request.is_overdue(now) || request.is_fetch_stalled(now)) * elapsed_s.max(0.0);
+            let kept_pieces = request.withdrawn_pieces.as_ref().map(|withdrawn| {
+                Vec::from_iter(
+                    clip.available.iter().zip(withdrawn).map(|(available, withdrawn)| available & !withdrawn),
+                )
+            });
             let states = segments.map(|segment| (segment, &request.segments[segment]));
             for (segment, state) in states.filter(|(_, state)| state.reported_deficit > 0) {
                 let piece_count = request.estimate_remaining(segment);
@@ -142,11 +147,6 @@ impl Cell {
                 }
                 let count_supply =
                     |available| bits::count_common_within(&request.unsent, available, clip.segments.get_mask(segment));
-                let kept_pieces = request.withdrawn_pieces.as_ref().map(|withdrawn| {
-                    Vec::from_iter(
-                        clip.available.iter().zip(withdrawn).map(|(available, withdrawn)| available & !withdrawn),
-                    )
-                });
                 let supply = count_supply(kept_pieces.as_ref().unwrap_or(&clip.available));
                 let is_supply_short = f64::from(supply) * direct.delivery_ratio < piece_count * SUPPLY_MARGIN;
                 let direct = Demand { is_supply_short, ..direct };

@@ -16,9 +16,8 @@ const LOSS_SPREAD: f64 = 0.15;
 
 /// A deadline-ordered prefix of the requests for one segment of one clip.
 pub struct Flow {
-    available: Vec<u64>,
-    lacked_by_all: Vec<u64>,
-    lacked_by_any: Vec<u64>,
+    /// Three sets: the available pieces of the segment, those that all requests lack, and those that any lacks.
+    sets: Vec<u64>,
     /// Pieces that the bus carries for the prefix.
     piece_count: f64,
     request_count: usize,
@@ -26,23 +25,21 @@ pub struct Flow {
 
 impl Flow {
     pub fn new(clip: &Clip, segment: usize) -> Self {
-        let mut available = clip.available.clone();
-        bits::intersect(&mut available, clip.segments.get_mask(segment));
-        Self {
-            lacked_by_all: available.clone(),
-            lacked_by_any: vec![0; available.len()],
-            available,
-            piece_count: 0.0,
-            request_count: 0,
-        }
+        let (mut sets, word_count) = (Vec::with_capacity(3 * clip.available.len()), clip.available.len());
+        sets.extend_from_slice(&clip.available);
+        bits::intersect(&mut sets, clip.segments.get_mask(segment));
+        sets.extend_from_within(..);
+        sets.resize(3 * word_count, 0);
+        Self { sets, piece_count: 0.0, request_count: 0 }
     }
 
     /// Sets `demand.overlap_count`.
     pub fn append_request(&mut self, request: &Request, demand: &mut Demand, cell_loss: f64) {
-        let count_common = |left, right| f64::from(bits::count_common(left, right));
-        let universal_count = count_common(&self.lacked_by_all, &request.unsent);
-        let useful_count = count_common(&self.lacked_by_any, &request.unsent);
-        let candidate_count = count_common(&self.lacked_by_any, &self.lacked_by_any);
+        let word_count = self.sets.len() / 3;
+        let (available, lacked) = self.sets.split_at_mut(word_count);
+        let (lacked_by_all, lacked_by_any) = lacked.split_at_mut(word_count);
+        let [universal_count, useful_count, candidate_count] =
+            bits::accumulate_set(lacked_by_all, lacked_by_any, &request.unsent, available).map(f64::from);
         // Pieces from the origin serve all. Beyond those and the universal ones, any candidate may be sent.
         let other_count = (self.piece_count - demand.shortfall - universal_count).max(0.0);
         let sent_share = (other_count / (candidate_count - universal_count).max(1.0)).min(1.0);
@@ -51,9 +48,9 @@ impl Flow {
         // A repeat serves all that have lost the piece, so the `n`th receiver adds about `1 / (n * ln(1 / loss))` of
         // them. Twice that allows for losses that are reported at different times.
         let loss = 1.0 - demand.delivery_ratio;
-        let repeated_share = loss.min(2.0 / ((self.request_count + 1) as f64 * loss.recip().ln()));
+        let get_repeated_share = || loss.min(2.0 / ((self.request_count + 1) as f64 * loss.recip().ln()));
         let common_ratio =
-            if demand.is_supply_short && segment.are_losses_repeated { 1.0 - repeated_share } else { 1.0 };
+            if demand.is_supply_short && segment.are_losses_repeated { 1.0 - get_repeated_share() } else { 1.0 };
         demand.overlap_count =
             (universal_count + sent_share * (useful_count - universal_count)) * common_ratio + demand.shortfall;
 
@@ -65,9 +62,6 @@ impl Flow {
         }
 
         self.piece_count += (demand.bus_piece_count - demand.overlap_count.min(self.piece_count)).max(0.0);
-        bits::intersect(&mut self.lacked_by_all, &request.unsent);
-        bits::unite(&mut self.lacked_by_any, &request.unsent);
-        bits::intersect(&mut self.lacked_by_any, &self.available);
     }
 }
 

@@ -84,6 +84,8 @@ impl GrantIssuer {
         let elapsed_s = (now - std::mem::replace(&mut self.issued_at, now)).as_secs_f64();
         self.advance_count =
             (self.advance_count - deadline_rate * elapsed_s).clamp(0.0, deadline_rate + MIN_GRANT_PIECES);
+        // Most spare work has one due time, and only a new grant changes the pieces that are due by it.
+        let mut last_due_count = None;
         for work in &schedule.origin_work {
             if !cell.requests[work.part.request].is_reporting(now)
                 || (schedule.backlog_share > PACING_BACKLOG_SHARE && should_wait_for_own_link(now, cell, work))
@@ -113,7 +115,10 @@ impl GrantIssuer {
                 }
                 class => {
                     let rate = rates[class as usize].max(share_rate);
-                    (rate * GRANT_TIME_S, self.open.count_due_pieces(now, cell, class, due_at))
+                    let key = (class, due_at, self.next_serial);
+                    last_due_count.take_if(|(last_key, _)| *last_key != key);
+                    let count_due = || (key, self.open.count_due_pieces(now, cell, class, due_at));
+                    (rate * GRANT_TIME_S, last_due_count.get_or_insert_with(count_due).1)
                 }
             };
             let window = window.max(2.0 * MIN_GRANT_PIECES);

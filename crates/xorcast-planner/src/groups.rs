@@ -89,11 +89,12 @@ impl Member {
         }
     }
 
-    /// Returns whether the set at `index` in a table of values has one of its request's `target_segments`.
-    #[inline]
-    pub fn is_target(index: usize, target_segments: &[u8]) -> bool {
-        let segments = (index % HALF_SET_COUNT) << (index / HALF_SET_COUNT % 2 * HALF_LENGTH);
-        index >= SEGMENT_SET_COUNT && target_segments[index / SEGMENT_SET_COUNT - 1] & segments as u8 != 0
+    /// Pairs each entry of `request` in `table` with 1 if its set has one of `target_segments`.
+    pub fn mark_targets(table: &mut [[f32; 2]], request: RequestSlot, target_segments: u8) {
+        for (index, entry) in table[Self::get_first_index(request)..][..SEGMENT_SET_COUNT].iter_mut().enumerate() {
+            let segments = (index % HALF_SET_COUNT) << (index / HALF_SET_COUNT * HALF_LENGTH);
+            entry[1] = f32::from(target_segments & segments as u8 != 0);
+        }
     }
 }
 
@@ -143,6 +144,10 @@ impl Group {
         }
     }
 
+    fn compute_signature(&self) -> Signature {
+        self.requests().map(get_signature).fold(0, |union, signature| union | signature)
+    }
+
     fn with_member(mut self, member: Member) -> Self {
         self.0[self.members().count()] = member;
         self
@@ -153,6 +158,13 @@ impl Group {
     }
 }
 
+/// A Bloom filter of requests. A scan for a few requests skips most groups by theirs.
+pub type Signature = u128;
+
+pub fn get_signature(request: RequestSlot) -> Signature {
+    1 << (request % Signature::BITS as usize)
+}
+
 /// The sharers that may have been able to send for a group when it was enumerated. It is empty if they do not fit.
 pub type SenderList = ArrayVec<u16, 14>;
 
@@ -161,6 +173,8 @@ pub struct GroupPool {
     groups: Vec<Group>,
     /// Parallels `groups`, which a ranking reads alone.
     sender_lists: Vec<SenderList>,
+    /// Parallels `groups`.
+    signatures: Vec<Signature>,
     /// The fewest sharers that the cell has had when one of `sender_lists` was made.
     min_sharer_count: usize,
     exhausted_indexes: Vec<usize>,
@@ -169,6 +183,23 @@ pub struct GroupPool {
 impl GroupPool {
     pub fn groups(&self) -> &[Group] {
         &self.groups
+    }
+
+    /// Passes the index of each group that has a request of `signature` to `visit`, and those of some other groups.
+    #[inline]
+    pub fn visit_matching_groups(&self, signature: Signature, mut visit: impl FnMut(usize)) {
+        // A branch for each group would be unpredictable.
+        for (chunk_index, chunk) in self.signatures.chunks(64).enumerate() {
+            let append_bit = |mask, other: &Signature| mask << 1 | u64::from(other & signature != 0);
+            let mask = chunk.iter().rev().fold(0, append_bit);
+            crate::bits::iterate_word(chunk_index, mask).for_each(&mut visit);
+        }
+    }
+
+    fn push_group(&mut self, group: Group, senders: SenderList) {
+        self.groups.push(group);
+        self.signatures.push(group.compute_signature());
+        self.sender_lists.push(senders);
     }
 
     pub fn get_senders(&self, index: usize) -> &SenderList {
@@ -222,8 +253,7 @@ impl GroupPool {
                 if matcher.load_group(cell, &mut group) && matcher.load_senders(cell, cell.phones.get_sharers()) {
                     extensions.push(group.members().last().expect("a member has just been added"));
                     if group.requests().any(|member| get_family(member) != get_family(slot)) {
-                        self.groups.push(group);
-                        self.sender_lists.push(matcher.list_senders());
+                        self.push_group(group, matcher.list_senders());
                     }
                 }
             }
@@ -249,9 +279,10 @@ impl GroupPool {
     }
 
     pub fn remove_request(&mut self, slot: RequestSlot) {
-        let has_request =
-            |group: &Group| group.0.iter().fold(false, |is_any, member| is_any | (member.get_row() == slot + 1));
-        self.exhausted_indexes.extend((0..self.groups.len()).filter(|&index| has_request(&self.groups[index])));
+        let mut indexes = Vec::new();
+        self.visit_matching_groups(get_signature(slot), |index| indexes.push(index));
+        indexes.retain(|&index| self.groups[index].requests().any(|request| request == slot));
+        self.exhausted_indexes.append(&mut indexes);
         self.remove_exhausted();
     }
 
@@ -277,8 +308,7 @@ impl GroupPool {
         remainders.sort_by_key(Group::is_exhausted);
         self.update_group(index, remainders[0]);
         for &remainder in remainders[1..].iter().filter(|remainder| !remainder.is_exhausted()) {
-            self.groups.push(remainder);
-            self.sender_lists.push(self.sender_lists[index].clone());
+            self.push_group(remainder, self.sender_lists[index].clone());
         }
     }
 
@@ -286,6 +316,7 @@ impl GroupPool {
         self.exhausted_indexes.sort_unstable();
         for index in self.exhausted_indexes.drain(..).rev() {
             self.groups.swap_remove(index);
+            self.signatures.swap_remove(index);
             self.sender_lists.swap_remove(index);
         }
     }

@@ -17,8 +17,12 @@ pub trait PlacementView {
     fn get_forecast_share(&self, content: ContentId) -> f64;
 
     /// Returns the committed record of `phone` for `content`, if any.
-    /// The planner calls this for every phone of its cell when a clip gets its first requester.
     fn get_record(&self, phone: PhoneId, content: ContentId) -> Option<PlacementRecord<'_>>;
+
+    /// Returns [`Self::get_record`] of each of `phones`. A clip's first requester needs those of the whole cell.
+    fn list_records(&self, phones: &[PhoneId], content: ContentId) -> Vec<Option<PlacementRecord<'_>>> {
+        phones.iter().map(|&phone| self.get_record(phone, content)).collect()
+    }
 
     /// Returns whether `left` and `right` are renditions or versions of one clip.
     fn is_same_clip(&self, left: ContentId, right: ContentId) -> bool {

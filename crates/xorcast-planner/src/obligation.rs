@@ -3,7 +3,7 @@
 //! A round spends airtime whether or not it shortens a schedule. When some prefix of a schedule has less slack than a
 //! round, the round starts with transmissions that shorten that prefix.
 
-use xorcast_admission::{Conditions, Demand, Envelope, Scenario, compute_schedule};
+use xorcast_admission::{Conditions, Demand, measure_bus_work};
 
 use crate::bus_clock::ROUND_DURATION;
 use crate::segments::Part;
@@ -36,9 +36,9 @@ impl Obligation {
 }
 
 /// Returns the obligation to the first prefix of `demands` for which the bus has no slack.
-pub fn find_bus_obligation(envelope: &Envelope, conditions: Conditions, demands: &[Demand]) -> Option<Obligation> {
+pub fn find_bus_obligation(conditions: Conditions, demands: &[Demand]) -> Option<Obligation> {
     let extra_time_s = conditions.extra_time_s - ROUND_DURATION.as_secs_f64();
-    let schedule = compute_schedule(envelope, Conditions { extra_time_s, ..conditions }, Scenario::Nominal, demands);
+    let schedule = measure_bus_work(Conditions { extra_time_s, ..conditions }, demands);
     // A deferred demand still needs its airtime, so the next deadlines get the time that it leaves.
     let is_servable = |demand: &Demand| demand.bus_piece_count > 0.0 && !demand.is_deferred;
     let is_tight = |&position: &usize| is_servable(&demands[position]) && schedule[position].bus_slack < 0.0;
@@ -65,8 +65,6 @@ pub fn find_bus_obligation(envelope: &Envelope, conditions: Conditions, demands:
 
 #[cfg(test)]
 mod tests {
-    use xorcast_proto::VenueParameters;
-
     use super::*;
 
     const CONDITIONS: Conditions =
@@ -78,21 +76,17 @@ mod tests {
         Demand { delivery_ratio: 1.0, fetches_per_piece: 1.0, is_reachable: true, ..demand }
     }
 
-    fn create_envelope() -> Envelope {
-        Envelope::new(&VenueParameters::reference(50), true)
-    }
-
     #[test]
     fn schedule_with_slack_has_no_obligation() {
         let demands = [create_demand(0, 5.0, 100.0), create_demand(1, 9.0, 900.0)];
-        assert_eq!(find_bus_obligation(&create_envelope(), CONDITIONS, &demands), None);
+        assert_eq!(find_bus_obligation(CONDITIONS, &demands), None);
     }
 
     #[test]
     fn tight_prefix_counts_only_what_exceeds_other_requesters_of_the_clip() {
         let demands = [create_demand(0, 2.0, 500.0), create_demand(0, 3.0, 2500.0), create_demand(1, 18.0, 100.0)];
         let expected = Obligation { transmission_count: 350, targets: vec![(demands[0], 0), (demands[1], 2000)] };
-        assert_eq!(find_bus_obligation(&create_envelope(), CONDITIONS, &demands), Some(expected));
+        assert_eq!(find_bus_obligation(CONDITIONS, &demands), Some(expected));
     }
 
     #[test]
@@ -100,7 +94,7 @@ mod tests {
         let deferred = Demand { is_deferred: true, ..create_demand(0, 2.0, 1500.0) };
         let demands = [deferred, create_demand(1, 3.0, 1000.0), create_demand(2, 18.0, 100.0)];
         let expected = Obligation { transmission_count: 350, targets: vec![(demands[1], 1000)] };
-        assert_eq!(find_bus_obligation(&create_envelope(), CONDITIONS, &demands), Some(expected));
+        assert_eq!(find_bus_obligation(CONDITIONS, &demands), Some(expected));
     }
 
     #[test]

@@ -20,6 +20,7 @@
 //! 5. **The phone** fetches what it still lacks after its delivery deadline, or has no planner for, by itself. The
 //!    schedule counts those pieces as undelivered, so they are the ones that 1 has booked.
 
+use std::borrow::Cow;
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
@@ -142,7 +143,6 @@ pub struct CellSchedule {
     bus_demands: [Vec<Demand>; 2],
     /// The next second's parts of the paced demands that lag. Admission has left them airtime before every deadline.
     overdue_steps: Vec<Demand>,
-    envelope: Envelope,
     /// For each of `bus_demands`.
     conditions: [Conditions; 2],
     round_duration: Duration,
@@ -162,7 +162,11 @@ impl CellSchedule {
             // It could not make up for an early request whose airtime goes to later ones with more receivers.
             OriginLoad::Overloaded => Demand { receiver_count: 1.0, ..demand.without_radio_reserve() },
         };
-        let rescued: Vec<_> = demands.iter().map(relax_demand).collect();
+        let is_relaxed = |demand: &Demand| origin_load == OriginLoad::Overloaded || demand.radio_reserve_s > 0.0;
+        let rescued = match origin_load != OriginLoad::Slack && demands.iter().any(is_relaxed) {
+            true => Cow::from_iter(demands.iter().map(relax_demand)),
+            false => Cow::from(&demands),
+        };
         let works = compute_schedule(&envelope, rescue_conditions, Scenario::Nominal, &rescued);
         let transmission_count: f64 = works.iter().map(|work| work.transmission_count).sum();
         let backlog_share = transmission_count / conditions.bus_rate / cell.parameters.deadline_s;
@@ -174,9 +178,8 @@ impl CellSchedule {
             let added_count = f64::from(is_overdue) * demand.in_flight_count;
             (Demand { piece_count: demand.piece_count + added_count, ..*demand }, overflow_count + added_count)
         };
-        let (origin_demands, origin_counts): (Vec<_>, Vec<_>) =
-            demands.iter().zip(overflow_counts.clone()).map(add_unconfirmed_pieces).unzip();
-        let mut origin_work = list_origin_work(conditions, Class::Deadline, &origin_demands, origin_counts.into_iter());
+        let origin_demands = demands.iter().zip(overflow_counts.clone()).map(add_unconfirmed_pieces);
+        let mut origin_work = list_origin_work(conditions, Class::Deadline, origin_demands);
         add_undeliverable_work(&mut origin_work, works.iter().zip(&demands));
         extend_link_bound_work(cell, &mut origin_work);
         // Larger work, or any at an origin without slack, would delay the cell's grants for earlier deadlines.
@@ -188,7 +191,8 @@ impl CellSchedule {
                 demand.bus_piece_count = (demand.bus_piece_count - overflow_count).max(0.0);
             }
         }
-        origin_work.extend(list_early_work(&envelope, clock, &sort_by_due_time(&by_deadline, gain)));
+        let mut by_due_time = sort_by_due_time(&by_deadline, gain);
+        origin_work.extend(list_early_work(&envelope, clock, &by_due_time));
         if envelope.origin_share_rate > 0.0 {
             origin_work.extend(list_probes(&demands, backlog_share > PACING_BACKLOG_SHARE));
             origin_work.sort_by_key(|work| work.class);
@@ -198,7 +202,9 @@ impl CellSchedule {
             find_pace_step(demand, peak_count, cell.parameters.deadline_s)
         });
         let (overdue_steps, steps): (Vec<_>, Vec<_>) = steps.partition(|step| step.is_paced && step.due_in_s == 0.0);
-        let by_due_time = sort_by_due_time(&[by_deadline.as_slice(), &steps].concat(), gain);
+        if !steps.is_empty() {
+            by_due_time = sort_by_due_time(by_deadline.iter().chain(&steps), gain);
+        }
         if backlog_share > PACING_BACKLOG_SHARE && cell.tuning.uses_spare_origin {
             origin_work.extend(list_costly_work(cell, &demands));
         }
@@ -214,7 +220,6 @@ impl CellSchedule {
             unserved_requests: Vec::new(),
             bus_demands,
             overdue_steps,
-            envelope,
             conditions,
             round_duration: clock.round_duration,
         }
@@ -232,9 +237,7 @@ impl CellSchedule {
             let usable_count = count_usable(Part::from(&*demand)) as f64 * demand.delivery_ratio;
             demand.bus_piece_count = demand.bus_piece_count.min(usable_count);
         }
-        let find = |class: Class, demands: &[Demand]| {
-            find_bus_obligation(&self.envelope, self.conditions[class as usize], demands)
-        };
+        let find = |class: Class, demands: &[Demand]| find_bus_obligation(self.conditions[class as usize], demands);
         let [by_deadline, by_due_time] = &self.bus_demands;
         let Some(obligation) = find(Class::Deadline, by_deadline) else {
             let obligation = find(Class::Playback, by_due_time)?;
@@ -243,8 +246,8 @@ impl CellSchedule {
                 ..obligation
             });
         };
-        let targets: Vec<_> = obligation.targets.iter().map(|&(target, _)| target).collect();
-        Some(obligation.restrict_targets(find(Class::Playback, &sort_by_due_time(&targets, 1.0))))
+        let targets = sort_by_due_time(obligation.targets.iter().map(|(target, _)| target), 1.0);
+        Some(obligation.restrict_targets(find(Class::Playback, &targets)))
     }
 
     /// Leaves the targets of `obligation`, which no sharer can serve, to the origin.
@@ -256,19 +259,18 @@ impl CellSchedule {
 }
 
 /// Returns `demands` with their due times as their deadlines. The time after [`PARTNER_TIME_S`] counts `gain` times.
-pub fn sort_by_due_time(demands: &[Demand], gain: f64) -> Vec<Demand> {
+pub fn sort_by_due_time<'a>(demands: impl IntoIterator<Item = &'a Demand>, gain: f64) -> Vec<Demand> {
     let scale_time = |time_s: f64| time_s + (gain - 1.0) * (time_s - PARTNER_TIME_S).max(0.0);
-    let mut demands: Vec<_> = demands
-        .iter()
-        .map(|demand| Demand {
-            time_left_s: scale_time(demand.due_in_s),
-            is_paced: false,
-            link_deficit: demand.link_deficit.max(demand.playback_link_deficit),
-            ..*demand
-        })
-        .collect();
-    demands.sort_by(|left, right| left.time_left_s.total_cmp(&right.time_left_s));
-    demands
+    // A demand is too large to move in each step of a sort.
+    let mut order = Vec::from_iter(demands.into_iter().map(|demand| (scale_time(demand.due_in_s), demand)));
+    order.sort_by(|left, right| left.0.total_cmp(&right.0));
+    let set_deadline = |(time_left_s, demand): (f64, &Demand)| Demand {
+        time_left_s,
+        is_paced: false,
+        link_deficit: demand.link_deficit.max(demand.playback_link_deficit),
+        ..*demand
+    };
+    order.into_iter().map(set_deadline).collect()
 }
 
 /// Returns the next second's part of `demand`, due when its need after a sharer loss would exceed the booked pace.
@@ -308,12 +310,14 @@ fn list_probes(demands: &[Demand], is_bus_loaded: bool) -> impl Iterator<Item = 
 fn list_origin_work(
     conditions: Conditions,
     class: Class,
-    demands: &[Demand],
-    overflow_counts: impl Iterator<Item = f64>,
+    overflowing_demands: impl Iterator<Item = (Demand, f64)>,
 ) -> Vec<OriginWork> {
     let (mut works, mut relayed_flows) = (Vec::new(), FlowMaxima::default());
     let (mut total_count, mut relayed_sum) = (0.0, 0.0);
-    for (demand, overflow_count) in demands.iter().zip(overflow_counts) {
+    for (ref demand, overflow_count) in overflowing_demands {
+        if overflow_count == 0.0 && demand.shortfall == 0.0 {
+            continue;
+        }
         let has_time = class != Class::Deadline || demand.time_left_s > MIN_RELAY_TIME_S || demand.link_deficit > 0.0;
         let (relayed_count, direct_count) = match has_time && demand.is_reachable {
             true if demand.is_shortfall_relayed => ((demand.shortfall - overflow_count).max(0.0), overflow_count),
@@ -412,7 +416,7 @@ fn list_early_work(envelope: &Envelope, clock: &BusClock, by_due_time: &[Demand]
         if demand.shortfall > 0.0 { 0.0 } else { count_deliverable_overflow((work, demand)) }
     };
     let overflow_counts = works.iter().zip(by_due_time).map(get_overflow);
-    let mut works = list_origin_work(conditions, Class::Playback, by_due_time, overflow_counts);
+    let mut works = list_origin_work(conditions, Class::Playback, by_due_time.iter().copied().zip(overflow_counts));
     // Work that the cell's part of the origin could still do later only saves time.
     let is_pressing =
         |work: &OriginWork| work.total_count > envelope.origin_share_rate * (work.time_left_s - MIN_RELAY_TIME_S);
@@ -438,8 +442,6 @@ fn list_costly_work(cell: &Cell, demands: &[Demand]) -> impl Iterator<Item = Ori
 
 #[cfg(test)]
 mod tests {
-    use xorcast_proto::VenueParameters;
-
     use super::*;
 
     #[test]
@@ -461,7 +463,6 @@ mod tests {
             unserved_requests: Vec::new(),
             bus_demands: Default::default(),
             overdue_steps: vec![step],
-            envelope: Envelope::new(&VenueParameters::reference(50), true),
             conditions: [conditions; 2],
         };
         let obligation = schedule.find_obligation(|_| usize::MAX).unwrap();

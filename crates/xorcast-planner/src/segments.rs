@@ -59,7 +59,6 @@ impl SegmentTable {
 
     /// Returns those of `segments`, a bit set, that have a piece in `pieces`.
     pub fn filter_segments(&self, segments: u8, pieces: &[u64]) -> u8 {
-        let has_piece = |segment| segments >> segment & 1 == 1 && bits::intersects(self.get_mask(segment), pieces);
-        (0..MAX_SEGMENTS).map(|segment| u8::from(has_piece(segment)) << segment).sum()
+        bits::filter_rows(&self.masks, segments, pieces)
     }
 }

@@ -3,7 +3,7 @@
 //! Trying in vain would cost the cell its XORs and the other requests their playback times. A fast bus is short of time
 //! only for a moment, and turns the original down. A slow one accepts it without playback times.
 
-use xorcast_admission::Demand;
+use xorcast_admission::{Demand, measure_bus_occupancy};
 use xorcast_proto::SEGMENT_END_TIMES;
 
 use crate::bus_clock::BusClock;
@@ -32,7 +32,7 @@ pub fn can_stream(cell: &Cell, clock: &BusClock, demands: &[Demand], slot: Reque
         return true;
     };
     let delay_share = if is_bus_slow(cell, clock, slot) {
-        let occupancy = cell.envelope.measure_bus_occupancy(clock.get_conditions(0.0), demands, demands.len() - 1);
+        let occupancy = measure_bus_occupancy(clock.get_conditions(0.0), demands, demands.len() - 1);
         let untimed_count = cell.requests.iter().filter(|(_, request)| request.has_lost_playback).count();
         let untimed_share = untimed_count as f64 / cell.requests.len() as f64;
         PLAYBACK_DELAY_SHARE * (1.0 - untimed_share * occupancy.min(1.0).powi(3) / MAX_UNTIMED_SHARE)
@@ -47,7 +47,7 @@ pub fn can_stream(cell: &Cell, clock: &BusClock, demands: &[Demand], slot: Reque
         demand.bus_piece_count *= cell.estimate_watched_share(&cell.requests[demand.request], demand.due_in_s);
     }
     let position = demands.iter().position(|demand| demand.request == slot).expect("the request lacks pieces");
-    cell.envelope.measure_bus_occupancy(clock.get_conditions(tolerance_s), &demands, position) <= 1.0
+    measure_bus_occupancy(clock.get_conditions(tolerance_s), &demands, position) <= 1.0
 }
 
 /// Like [`can_stream`], if the bus carried no other request.

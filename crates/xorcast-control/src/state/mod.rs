@@ -440,14 +440,22 @@ impl PlacementView for VenueState {
 
     fn get_record(&self, phone: PhoneId, content: ContentId) -> Option<PlacementRecord<'_>> {
         let (entry, slot) = (self.phones.entries.get(&phone)?, self.catalog.versions.get(&content)?.slot);
-        // A phone can report any length.
-        let prefix_length = entry.get_prefix_length(slot).min(self.get_layout(content)?.placed_piece_count);
-        (prefix_length > 0).then(|| PlacementRecord {
-            role: entry.role,
-            prefix_length,
-            kept_length: entry.get_kept_length(slot).min(prefix_length),
-            retracted: entry.get_retracted(slot),
-        })
+        entry.build_record(slot, entry.get_prefix_length(slot), || self.get_layout(content))
+    }
+
+    /// Each step misses the processor's cache for each phone. Separate loops let those misses overlap.
+    fn list_records(&self, phones: &[PhoneId], content: ContentId) -> Vec<Option<PlacementRecord<'_>>> {
+        let (Some(version), layout @ Some(_)) = (self.catalog.versions.get(&content), self.get_layout(content)) else {
+            return vec![None; phones.len()];
+        };
+        let entries = Vec::from_iter(phones.iter().map(|phone| self.phones.entries.get(phone)));
+        let lengths =
+            Vec::from_iter(entries.iter().map(|entry| entry.map_or(0, |entry| entry.get_prefix_length(version.slot))));
+        entries
+            .into_iter()
+            .zip(lengths)
+            .map(|(entry, length)| entry?.build_record(version.slot, length, || layout))
+            .collect()
     }
 }
 

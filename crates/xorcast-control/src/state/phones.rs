@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use xorcast_proto::{CellId, Holding, PhoneId, PieceIndex, Role};
+use xorcast_planner::PlacementRecord;
+use xorcast_proto::{CellId, Holding, Layout, PhoneId, PieceIndex, Role};
 
 use super::catalog::{Catalog, Slot};
 use super::phone_map::PhoneMap;
@@ -51,6 +52,22 @@ impl PhoneEntry {
 
     pub(super) fn get_retracted(&self, slot: Slot) -> &[PieceIndex] {
         self.retracted.get(&slot).map_or(&[], Vec::as_slice)
+    }
+
+    /// `prefix_length` is that of `slot`. A phone can report any length, so the layout limits it.
+    pub(super) fn build_record(
+        &self,
+        slot: Slot,
+        prefix_length: u32,
+        get_layout: impl Fn() -> Option<Layout>,
+    ) -> Option<PlacementRecord<'_>> {
+        let prefix_length = prefix_length.min((prefix_length > 0).then(get_layout)??.placed_piece_count);
+        (prefix_length > 0).then(|| PlacementRecord {
+            role: self.role,
+            prefix_length,
+            kept_length: self.get_kept_length(slot).min(prefix_length),
+            retracted: self.get_retracted(slot),
+        })
     }
 
     fn set_records<'a>(

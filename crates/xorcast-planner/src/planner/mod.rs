@@ -234,7 +234,7 @@ impl Planner {
         }
         self.recover_estimates(now);
         let slot = self.cell.insert_request(now, view, phone, &spec);
-        let clip = &self.cell.clips[self.cell.requests[slot].clip];
+        let clip = &mut self.cell.clips[self.cell.requests[slot].clip];
         self.cell.requests[slot].withdrawn_pieces = clip.collect_withdrawn_pieces(&self.cell.phones);
         let result = self.check_request(now, view, slot, Occasion::Arrival(&spec));
         result.inspect(|_| self.cell.plays.discard_backlog()).map_err(|Overloaded| {
