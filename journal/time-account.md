@@ -249,3 +249,21 @@ idled for 26%. Phone hosts that lost over 10% served 61.7%, and the others 64.0%
 One real `crowd` cell (seed 36002, scale 200) serves 64.8%, exactly as the simulator does, and one machine's file limit allows no second cell with links. So the gap without overload needs
 many cells. Twenty cells with two origins, on five replicas of 2 cores, have the load per core of the run on 8 cores, without its many origins. An uncommitted patch logs the inputs and the verdict of every admission,
 in that run and in the simulator.
+
+The run used 16 core-hours, at the code of b1be7ddf. The hosts were worse than ever: one replica lost 59% of its time, four phone hosts 45 to 60%, and the mean host a fifth.
+
+| Seed 44002, scale 200 | Simulated | Real |
+| --- | --- | --- |
+| Served; played; late | 69.3%; 100%; 0 | 49.9%; 87.9%; 135 |
+| Served from 0 to 10 s; from 20 to 30 s | 59.5; 66.7% | 55.7; 29.0% |
+| Originals refused from 20 to 35 s: by the price; by shedding; by the origins' ledger | 32; 0; 0% | 9; 20; 31% |
+| The ledger's nominal load in that time | 15 to 19% of the cap | 33 to 40% |
+| Origin cap in use, first 45 s | 100% | 96% |
+
+- **With two origins, the first 10 s are within 4 points**, where the run with twelve was 22 points short. That points to the many origins, but the seeds differ.
+- **A starved cell costs the healthy ones their originals, through the ledger.** Its accepted requests fall behind, and book the origin. The reserve for a loss of sharers had been at 56 to 61% of the cap, just below its
+  limit, and rose to 72 to 77%. Cells on healthy hosts then refused 8 to 31% of their originals for it. Ignoring a starved cell's bookings would break the deadline in a later loss of sharers, so I left the rule.
+- The starved replica kept its four cells, which shed half of their originals. Its peers also reported overload, and it used more than half a core, so it did not count as [starved](bugs/starved-replica-keeps-cells.md).
+  I did not change that rule: at the full size its peers have no room either.
+- Commits took 45 to 65 ms, and all replicas saved a snapshot of 55 MB at 14 s.
+- Hosts replay every event 75 ms late, to allow for their clocks. That is most of the "three round trips" of a decision.
