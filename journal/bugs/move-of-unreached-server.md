@@ -12,6 +12,6 @@ answers but reports to no replica is no replacement.
 
 **Cost.** `/v1/node` has more fields. A server that is cut from every replica still counts as down, and exits when it learns of its move.
 
-**Tests.** crates/xorcast-net/src/live_change.rs: `origin_that_reports_to_a_replica_runs_although_the_observer_cannot_reach_it`,
+**Tests.** crates/xorcast-rollout/src/live_change.rs: `origin_that_reports_to_a_replica_runs_although_the_observer_cannot_reach_it`,
 `replica_with_heartbeats_runs_although_the_observer_cannot_reach_it` and `origin_that_reaches_no_replica_is_no_replacement`. All fail without
 the fix. The tester's script passes with and without its trigger.

@@ -9,7 +9,8 @@ use futures_util::future::BoxFuture;
 use tokio::sync::watch;
 use xorcast_archive::{STALL_TIMEOUT, Transport};
 use xorcast_coding::SigningKey;
-use xorcast_net::{Claims, ClusterConfig, ConfigError, Scope, ServerRole, Token, create_https_client_builder};
+use xorcast_config::{ClusterConfig, ConfigError, ServerRole};
+use xorcast_net::{Claims, Scope, Token, create_https_client_builder};
 
 use crate::client::send_once;
 

@@ -7,8 +7,11 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use xorcast_api::Phase;
+use xorcast_cluster::ClusterSampler;
+use xorcast_config::ConfigError;
 use xorcast_control::Command;
-use xorcast_net::{ClusterSampler, ConfigError, ROLLOUT_POLL_INTERVAL, get_timestamp};
+use xorcast_net::get_timestamp;
+use xorcast_rollout::ROLLOUT_POLL_INTERVAL;
 
 use crate::context::Context;
 

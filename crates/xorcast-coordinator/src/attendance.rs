@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use xorcast_config::ServerRole;
 use xorcast_control::Command;
-use xorcast_net::{Claims, Scope, ServerRole, Token, build_https_client, get_timestamp};
+use xorcast_net::{Claims, Scope, Token, build_https_client, get_timestamp};
 use xorcast_proto::ReplicaIndex;
 
 use crate::context::Context;

@@ -39,8 +39,8 @@ pub async fn drive_cell(
     cell: CellId,
     inputs: MailboxReceiver<CellInput>,
 ) -> io::Result<Infallible> {
-    context.wait_until_ready().await;
-    let mut configs = context.control_config.subscribe();
+    context.health.wait_until_ready().await;
+    let mut configs = context.configs.control.subscribe();
     let controller = CellController::new(configs.borrow_and_update().clone(), cell, get_timestamp());
     let inputs = CellInputs::new(inputs);
     let mut driver = CellDriver { context: &context, controller, inputs, outputs: Vec::new(), uses_datagrams: false };

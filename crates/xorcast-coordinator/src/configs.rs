@@ -5,8 +5,9 @@ use std::sync::atomic::AtomicU64;
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use xorcast_config::{ClusterConfig, ConfigError};
 use xorcast_control::ControlConfig;
-use xorcast_net::{ClusterConfig, ConfigError, get_timestamp};
+use xorcast_net::get_timestamp;
 use xorcast_proto::{Timestamp, VenueParameters};
 
 use crate::venue::SharedVenue;

@@ -6,16 +6,19 @@ use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use parking_lot::Mutex;
+use xorcast_cluster::{CoordinatorSecrets, create_node_report};
+use xorcast_config::ClusterConfig;
 use xorcast_control::{CellInput, CellStatistics, Output, ReplicaInput};
-use xorcast_net::{Claims, ClusterConfig, CoordinatorSecrets, NodeReport, TokenCache, TokenError};
+use xorcast_net::{Claims, TokenCache, TokenError};
 use xorcast_origin_core::ShareVoter;
 use xorcast_proto::{CoordinatorMessage, PhoneId, Timestamp};
 use xorcast_raft::RaftNode;
+use xorcast_rollout::{ClockState, NodeReport};
 
 use crate::command_level::CheckedProposer;
 use crate::configs::Configs;
 use crate::confirmation::confirm_placement;
-use crate::health::{ClockState, Health};
+use crate::health::Health;
 use crate::input_lag::InputLag;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
@@ -37,8 +40,6 @@ pub struct CellHandle {
 pub struct Context {
     pub started_at: Timestamp,
     pub configs: Configs,
-    /// The channel of [`Configs::control`].
-    pub control_config: tokio::sync::watch::Sender<Arc<xorcast_control::ControlConfig>>,
     pub secrets: CoordinatorSecrets,
     pub health: Health,
     pub surveys: Surveys,
@@ -63,10 +64,6 @@ pub struct Context {
 }
 
 impl Context {
-    pub async fn wait_until_ready(&self) {
-        self.health.wait_until_ready().await;
-    }
-
     /// Returns a future that owns the context, so that a runtime can spawn `task`.
     pub fn bind_task<T, F: AsyncFnOnce(&Self) -> T>(self: &Arc<Self>, task: F) -> impl Future<Output = T> + use<T, F> {
         let context = self.clone();
@@ -80,7 +77,7 @@ impl Context {
         // Until the replica has caught up, its state can be that of an earlier rollout.
         let is_admission_paused = is_ready && self.venue.read_state().is_paused_for_rollout();
         let config = self.configs.get_latest();
-        let report = NodeReport::new(self.configs.revision.load(Ordering::Relaxed), &config, self.started_at);
+        let report = create_node_report(self.configs.revision.load(Ordering::Relaxed), &config, self.started_at);
         let report = NodeReport { needs_restart: self.configs.needs_restart(&config), ..report };
         let connected_replicas = self.health.view.borrow().reachable_peers.iter().map(|peer| peer.0.into()).collect();
         let is_origin_alive = match is_ready {

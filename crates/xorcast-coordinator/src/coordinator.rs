@@ -12,11 +12,10 @@ use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, JoinSet};
 use xorcast_api::ArchiveTransport;
+use xorcast_cluster::CoordinatorSecrets;
+use xorcast_config::{Address, ClusterConfig, ConfigError, PhoneListener, ServerRole};
 use xorcast_control::{CellStatistics, ControlConfig};
-use xorcast_net::{
-    Acceptor, Address, ClusterConfig, ConfigError, CoordinatorSecrets, HttpsListener, PhoneListener, ReplicaAcceptor,
-    ServerRole, get_timestamp, step_clock,
-};
+use xorcast_net::{Acceptor, AddressExt, ConfigFile, HttpsListener, ReplicaAcceptor, get_timestamp, step_clock};
 use xorcast_origin_core::ShareVoter;
 use xorcast_proto::{CellId, ReplicaIndex};
 use xorcast_raft::{ClusterIdentity, Proposer, RaftNode, has_replica_state};
@@ -163,7 +162,6 @@ impl Coordinator {
             origin_tokens: Default::default(),
             started_at: get_timestamp(),
             peers,
-            control_config: configs.control.clone(),
             configs,
             secrets,
         });

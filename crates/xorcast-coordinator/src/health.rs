@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use tokio::sync::watch;
 use xorcast_proto::{CellId, ReplicaIndex};
+use xorcast_rollout::ClockState;
 
 /// What the `replica` thread publishes.
 #[derive(Clone, Default, PartialEq)]
@@ -14,38 +15,6 @@ pub struct ReplicaView {
     pub is_overloaded: bool,
     pub reachable_peers: Vec<ReplicaIndex>,
     pub planned_cells: Vec<CellId>,
-}
-
-#[derive(Clone, Copy, Default, PartialEq)]
-pub enum ClockState {
-    /// No majority has answered yet.
-    #[default]
-    Unknown,
-    /// The clock counts as right only because of the replica's index, so the first origin can overrule it.
-    Tied {
-        /// The lead over the earliest of the tied clocks.
-        lead_s: f64,
-    },
-    Confirmed,
-    Wrong {
-        offset_s: f64,
-    },
-}
-
-impl ClockState {
-    /// Returns how far the clock can be ahead. A token has expired only if it has by a clock that is this much behind.
-    pub fn get_possible_lead(self) -> std::time::Duration {
-        match self {
-            Self::Tied { lead_s } | Self::Wrong { offset_s: lead_s } => {
-                std::time::Duration::from_secs_f64(lead_s.max(0.0))
-            }
-            Self::Unknown | Self::Confirmed => std::time::Duration::ZERO,
-        }
-    }
-
-    pub fn is_wrong(self) -> bool {
-        matches!(self, Self::Wrong { .. })
-    }
 }
 
 #[derive(Default)]

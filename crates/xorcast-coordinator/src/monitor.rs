@@ -4,9 +4,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::broadcast;
 use xorcast_api::{PlacementProgress, Readiness, Status};
+use xorcast_cluster::RadioReport;
 use xorcast_control::RadioState;
 use xorcast_dashboard::{History, PhoneCounts};
-use xorcast_net::RadioReport;
 use xorcast_proto::Epoch;
 
 use crate::query_cache::QueryCache;

@@ -7,7 +7,8 @@ use std::time::Duration;
 use minicbor::{Decode, Encode};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::sync::watch;
-use xorcast_net::{Address, ClusterConfig, ConfigError, Connector, MessageReader, MessageWriter, TlsIdentity};
+use xorcast_config::{Address, ClusterConfig, ConfigError};
+use xorcast_net::{Connector, MessageReader, MessageWriter, TlsIdentity};
 use xorcast_proto::ReplicaIndex;
 use xorcast_proto::cbor::DecodeCbor;
 

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use xorcast_net::CoordinatorSecrets;
-use xorcast_net::{Claims, ClusterConfig, MessageSender, Token, get_timestamp};
+use xorcast_cluster::CoordinatorSecrets;
+use xorcast_config::ClusterConfig;
+use xorcast_net::{Claims, MessageSender, Token, get_timestamp};
 use xorcast_proto::{ConfigUpdate, CoordinatorMessage};
 
 use crate::configs::Configs;

@@ -3,14 +3,13 @@
 use std::time::Duration;
 
 use xorcast_api::{Problem, ServerVersion};
-use xorcast_net::{
-    ClusterConfig, ClusterSurvey, Dependency, NodeReport, SampleError, ServerRole, Survey, get_timestamp,
-};
+use xorcast_config::{ClusterConfig, ServerRole};
+use xorcast_net::get_timestamp;
 use xorcast_raft::Obstacle;
+use xorcast_rollout::{ClockState, ClusterSurvey, Dependency, NodeReport, SampleError, Survey};
 
 use crate::commit_stall::COMMIT_STALL_TIMEOUT;
 use crate::context::Context;
-use crate::health::ClockState;
 
 /// A rollout that nothing holds up takes less than this.
 const ROLLOUT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -202,8 +201,9 @@ pub fn describe_version(report: &NodeReport) -> ServerVersion {
 
 #[cfg(test)]
 mod tests {
-    use xorcast_net::{ClusterSetup, NodeSample, Topology};
+    use xorcast_cluster::{ClusterSetup, Topology};
     use xorcast_proto::{Timestamp, VenueParameters};
+    use xorcast_rollout::NodeSample;
 
     use super::*;
 
@@ -214,7 +214,7 @@ mod tests {
         let config = ClusterSetup::generate(venue, topology).unwrap().config;
         let create_survey = |revision, is_ready| {
             let config = ClusterConfig { revision, ..config.clone() };
-            let report = NodeReport { is_ready, ..NodeReport::new(revision, &config, Timestamp(0)) };
+            let report = NodeReport { is_ready, ..NodeReport::new(revision, &config, Timestamp(0), Timestamp(0)) };
             Survey(vec![Ok(NodeSample { report, config: config.into(), clock_offset_s: 0.0, clock_error_s: 0.0 })])
         };
         for (is_ready, expected_count) in [(true, 1), (false, 0)] {

@@ -129,7 +129,8 @@ mod tests {
     use std::sync::Arc;
 
     use tokio::sync::watch;
-    use xorcast_net::{ClusterSetup, ReplicaAcceptor, Topology, accept_connection};
+    use xorcast_cluster::{ClusterSetup, Topology};
+    use xorcast_net::{AddressExt, ReplicaAcceptor, accept_connection};
     use xorcast_proto::VenueParameters;
 
     use super::*;

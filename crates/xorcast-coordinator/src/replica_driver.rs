@@ -9,11 +9,12 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 use xorcast_control::{Heartbeat, Replica, ReplicaInput};
 use xorcast_net::{get_process_cpu_time, get_timestamp, sleep_until};
+use xorcast_rollout::ClockState;
 
 use crate::commit_stall::monitor_commit_stall;
 use crate::context::Context;
 use crate::cpu_starvation::StarvationDetector;
-use crate::health::{ClockState, ReplicaView};
+use crate::health::ReplicaView;
 use crate::history::record_history;
 use crate::leadership::rebalance_leadership;
 use crate::log_lag::monitor_log_lag;

@@ -1,7 +1,7 @@
 //! Checks that a configuration suits the clips of the replicated state.
 
+use xorcast_config::ClusterConfig;
 use xorcast_control::VenueState;
-use xorcast_net::ClusterConfig;
 
 /// Checks that phones with `config` can decode the clips of `state`.
 pub fn check_geometry(state: &VenueState, config: &ClusterConfig) -> Result<(), String> {

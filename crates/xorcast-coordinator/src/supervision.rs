@@ -8,16 +8,16 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use xorcast_cluster::save_latest_with_timeout;
+use xorcast_cluster::{Surveyor, wait_for_restart_turn};
+use xorcast_config::{ClusterConfig, ConfigError, ServerId, ServerRole};
 use xorcast_control::{Command, ControlConfig, StoredConfig};
-use xorcast_net::{
-    ClusterConfig, ConfigError, MAX_CLOCK_OFFSET_S, MIN_REDUNDANT_REPLICA_COUNT, NodeSample, ROLLOUT_POLL_INTERVAL,
-    ServerId, ServerRole, Surveyor, get_timestamp, measure_system_clock_offset, wait_for_restart_turn,
-};
+use xorcast_net::{get_timestamp, measure_system_clock_offset};
+use xorcast_rollout::{ClockState, MIN_REDUNDANT_REPLICA_COUNT, NodeSample, ROLLOUT_POLL_INTERVAL};
 
 use crate::admission_pause::control_admission;
 use crate::command_level::raise_command_level;
 use crate::context::Context;
-use crate::health::ClockState;
 
 /// A replica that has moved gets this long to hand over before the others disconnect it.
 const HANDOVER_DELAY: Duration = Duration::from_millis(700);
@@ -85,7 +85,7 @@ async fn follow_configs(context: &Context, data_directory: PathBuf) -> Result<St
             continue;
         };
         tracing::info!(revision = next.revision, "the cluster configuration has changed");
-        next.save_latest_with_timeout(&data_directory).await?;
+        save_latest_with_timeout(&next, &data_directory).await?;
         if let Err(reason) =
             current.check_server_addresses(&next, ServerRole::Coordinator, context.peers.own_index.0.into())
         {
@@ -154,25 +154,15 @@ async fn check_clock(context: &Context) -> f64 {
     loop {
         _ = surveys.changed().await;
         let (survey, step_s) = (surveys.borrow().clone(), measure_system_clock_offset());
-        let system_clocks = survey.to_system_clocks();
-        let agreeing_count =
-            system_clocks.list_samples().filter(|(_, sample)| !sample.excludes_clock_offset(step_s)).count();
-        if step_s.abs() > MAX_CLOCK_OFFSET_S && agreeing_count > survey.0.len() / 2 {
+        if survey.confirms_clock_step(step_s) {
             tracing::warn!(step_s, "the system clock has been corrected; restarting with it");
             return step_s;
         }
-        let Some((reference_replica, reference)) = survey.find_reference_clock() else { continue };
-        let offset_s = -reference.clock_offset_s;
-        let state = if reference.excludes_clock_offset(0.0) {
-            ClockState::Wrong { offset_s }
-        } else if let Some(lead_s) =
-            survey.list_tied_clocks(reference).map(|other| -other.clock_offset_s).reduce(f64::max)
+        let Some((state, reference_replica)) = survey.find_clock_state() else { continue };
+        let was_wrong = context.health.clock_state.send_replace(state).is_wrong();
+        if let ClockState::Wrong { offset_s } = state
+            && !was_wrong
         {
-            ClockState::Tied { lead_s }
-        } else {
-            ClockState::Confirmed
-        };
-        if !context.health.clock_state.send_replace(state).is_wrong() && state.is_wrong() {
             tracing::error!(
                 offset_s,
                 reference_replica,

@@ -2,7 +2,7 @@
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use xorcast_net::{ClusterSurvey, Survey};
+use xorcast_rollout::{ClusterSurvey, Survey};
 
 #[derive(Default)]
 pub struct Surveys {

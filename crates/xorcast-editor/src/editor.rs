@@ -9,7 +9,8 @@ use xorcast_api::{
     ApiClient, BatchPart, Clip, ClipDetails, ClipUpdate, Forecast, KnownClipIds, LowRendition, MAX_BODY_BYTES,
     MIN_COPY_COUNT, Phase, Publication,
 };
-use xorcast_net::{ClusterConfig, ConfigError, Token};
+use xorcast_config::{ClusterConfig, ConfigError};
+use xorcast_net::Token;
 use xorcast_origin_client::Publisher;
 use xorcast_proto::{ClipError, ContentId, Geometry, Manifest, MediaType, Signed};
 use xorcast_validation::check_low_rendition;

@@ -15,7 +15,7 @@ pub struct ClusterOptions {
     pub executable: PathBuf,
     pub venue: VenueParameters,
     pub coordinator_count: usize,
-    /// See [`xorcast_net::ClusterConfig::replicas_per_phone`].
+    /// See [`xorcast_config::ClusterConfig::replicas_per_phone`].
     pub replicas_per_phone: Option<usize>,
     pub origin_count: usize,
     /// The cluster's files are in a new subdirectory of this one, which is removed at the end.

@@ -6,7 +6,7 @@ use std::process::Stdio;
 
 use anyhow::{Context, Result};
 use tokio::process::Command;
-use xorcast_net::{Address, ClusterConfig};
+use xorcast_config::{Address, ClusterConfig};
 
 use crate::{ClusterOptions, ProcessKind};
 

@@ -8,7 +8,8 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::Instant;
 use xorcast_api::{ApiClient, Clip, Phase, Publication};
-use xorcast_net::{ClusterSetup, Scope};
+use xorcast_cluster::ClusterSetup;
+use xorcast_net::Scope;
 use xorcast_origin_client::Publisher;
 use xorcast_proto::{Manifest, Playback, ReplicaIndex, Signed};
 

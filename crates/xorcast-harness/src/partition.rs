@@ -10,7 +10,9 @@ use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use xorcast_net::{Address, ClusterConfig, MAX_COORDINATORS, accept_connection, reserve_loopback_address};
+use xorcast_cluster::reserve_loopback_address;
+use xorcast_config::{Address, ClusterConfig, MAX_COORDINATORS};
+use xorcast_net::{AddressExt, accept_connection};
 use xorcast_workload::PartitionDirection;
 
 const BUFFER_BYTES: usize = 16 << 10;
@@ -159,7 +161,8 @@ async fn relay_bytes(
 
 #[cfg(test)]
 mod tests {
-    use xorcast_net::{ClusterSetup, Topology};
+    use xorcast_cluster::{ClusterSetup, Topology};
+    use xorcast_net::AddressExt;
     use xorcast_proto::VenueParameters;
 
     use super::*;

@@ -8,7 +8,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use rustix::process::Signal;
 use tokio::sync::mpsc;
-use xorcast_net::{ClusterSetup, Scope, get_timestamp};
+use xorcast_cluster::ClusterSetup;
+use xorcast_net::{Scope, get_timestamp};
 use xorcast_phone::console::{ClientEvent, Command, ConsoleClient, Event, ProcessOptions, TOKEN_VARIABLE};
 use xorcast_proto::{CellId, PhoneId, Timestamp};
 

@@ -1,4 +1,4 @@
-//! Network addresses and listening sockets.
+//! Listening and connected sockets.
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryFutureExt};
-use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use xorcast_config::{Address, ClusterConfig, ServerRole};
 
 use crate::resolver::{ResolveError, SYSTEM_RESOLVER};
 
@@ -30,30 +30,24 @@ const CLIENT_USER_TIMEOUT: Duration = Duration::from_secs(12);
 const SERVER_KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(120)).with_interval(Duration::from_secs(4));
 
-/// `HOST:PORT`, where the host is a name, an IPv4 address or a bracketed IPv6 address.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
-pub struct Address {
-    pub host: String,
-    pub port: u16,
-}
-
-#[derive(Debug, thiserror::Error)]
-#[error("invalid address {0:?}; expected HOST:PORT")]
-pub struct InvalidAddress(String);
-
-impl Address {
-    pub fn new(host: &str, port: u16) -> Self {
-        Self { host: host.to_owned(), port }
-    }
-
-    pub fn is_loopback(&self) -> bool {
-        self.host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback()) || self.host.eq_ignore_ascii_case("localhost")
-    }
-
+/// The sockets of an [`Address`].
+pub trait AddressExt {
     /// Listens on the port: on loopback if the host is a loopback address, and otherwise on every interface.
     /// A name can have addresses of either family, so its listener accepts both if the system has IPv6.
-    pub fn listen(&self) -> io::Result<TcpListener> {
+    fn listen(&self) -> io::Result<TcpListener>;
+
+    /// Returns at least one address, first that of the last connection. While DNS fails, they are the last known ones.
+    fn resolve_peers(&self) -> impl Future<Output = Result<Vec<SocketAddr>, ResolveError>> + Send;
+
+    /// Starts to resolve the host, so that the first connection does not depend on DNS.
+    fn prefetch_name(&self);
+
+    /// Opens a TCP connection with `TCP_NODELAY` and keepalive.
+    fn connect(&self) -> impl Future<Output = io::Result<TcpStream>> + Send;
+}
+
+impl AddressExt for Address {
+    fn listen(&self) -> io::Result<TcpListener> {
         let ip: IpAddr = match self.host.parse::<IpAddr>() {
             Ok(ip) if ip.is_loopback() => ip,
             Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
@@ -73,19 +67,16 @@ impl Address {
         open_listener().map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {self}: {error}")))
     }
 
-    /// Returns at least one address, first that of the last connection. While DNS fails, they are the last known ones.
-    pub async fn resolve_peers(&self) -> Result<Vec<SocketAddr>, ResolveError> {
+    async fn resolve_peers(&self) -> Result<Vec<SocketAddr>, ResolveError> {
         let addresses = SYSTEM_RESOLVER.resolve_host(&self.host).await?;
         Ok(addresses.into_iter().map(|address| SocketAddr::new(address, self.port)).collect())
     }
 
-    /// Starts to resolve the host, so that the first connection does not depend on DNS.
-    pub fn prefetch_name(&self) {
+    fn prefetch_name(&self) {
         SYSTEM_RESOLVER.prefetch_host(&self.host);
     }
 
-    /// Opens a TCP connection with `TCP_NODELAY` and keepalive.
-    pub async fn connect(&self) -> io::Result<TcpStream> {
+    async fn connect(&self) -> io::Result<TcpStream> {
         let peers = self.resolve_peers().await.map_err(io::Error::other)?;
         let (peer, stream) = connect_to_any(peers, TcpStream::connect).await?;
         SYSTEM_RESOLVER.record_connection(&self.host, peer.ip());
@@ -94,11 +85,12 @@ impl Address {
         SockRef::from(&stream).set_tcp_user_timeout(Some(CLIENT_USER_TIMEOUT))?;
         Ok(stream)
     }
+}
 
-    /// Returns `https://HOST:PORT` followed by `path`.
-    pub fn format_url(&self, path: &str) -> String {
-        format!("https://{self}{path}")
-    }
+/// Waits for a first lookup of every replica's and origin's name, so that no later timeout has to cover one.
+pub async fn resolve_server_names(config: &ClusterConfig) {
+    let addresses = [ServerRole::Coordinator, ServerRole::Origin].map(|role| config.list_http_addresses(role));
+    futures_util::future::join_all(addresses.concat().into_iter().map(Address::resolve_peers)).await;
 }
 
 /// Tries the next of `peers` after each failure, and after [`ATTEMPT_DELAY`] without a result (RFC 8305).
@@ -140,49 +132,6 @@ pub async fn accept_connection(listener: &TcpListener) -> (TcpStream, SocketAddr
 fn configure_stream(stream: &TcpStream, keepalive: &TcpKeepalive) -> io::Result<()> {
     stream.set_nodelay(true)?;
     SockRef::from(stream).set_tcp_keepalive(keepalive)
-}
-
-impl std::str::FromStr for Address {
-    type Err = InvalidAddress;
-
-    fn from_str(text: &str) -> Result<Self, InvalidAddress> {
-        if let Ok(address) = text.parse::<SocketAddr>() {
-            return Ok(address.into());
-        }
-        text.rsplit_once(':')
-            .filter(|(host, _)| rustls::pki_types::DnsName::try_from(*host).is_ok())
-            .and_then(|(host, port)| Some(Self::new(host, port.parse().ok()?)))
-            .ok_or_else(|| InvalidAddress(text.to_owned()))
-    }
-}
-
-impl std::fmt::Display for Address {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        match self.host.contains(':') {
-            true => write!(formatter, "[{}]:{}", self.host, self.port),
-            false => write!(formatter, "{}:{}", self.host, self.port),
-        }
-    }
-}
-
-impl From<SocketAddr> for Address {
-    fn from(address: SocketAddr) -> Self {
-        Self { host: address.ip().to_string(), port: address.port() }
-    }
-}
-
-impl TryFrom<String> for Address {
-    type Error = InvalidAddress;
-
-    fn try_from(text: String) -> Result<Self, InvalidAddress> {
-        text.parse()
-    }
-}
-
-impl From<Address> for String {
-    fn from(address: Address) -> Self {
-        address.to_string()
-    }
 }
 
 #[cfg(test)]

@@ -1,6 +1,5 @@
 //! Authenticated message connections: TCP, TLS, then a handshake with the protocol versions, the capabilities and a token.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,35 +8,17 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsConnector, client, server};
 use tokio_util::io::InspectReader;
 use xorcast_coding::VerifyingKey;
+use xorcast_config::{Address, ClusterConfig, ConfigError, PhoneListener, ServerRole};
 use xorcast_proto::{PeerProtocol, ReleaseVersion};
 
 use crate::delay::delay_stream;
 use crate::handshake::{answer_hello, send_hello};
 use crate::listener_check::require_listener;
 use crate::{
-    AcceptedStream, Address, Claims, ClusterConfig, ConfigError, ConnectionClass, ConnectionPath, Dialer,
-    MessageReader, MessageWriter, PhoneListener, ReceiveError, Rejection, ServerRole, ServerTls, TlsIdentity, Token,
-    TokenError, build_client_tls, build_server_tls, get_timestamp, is_other_authority, split_stream,
+    AcceptedStream, Claims, ConnectError, ConnectionClass, ConnectionPath, Dialer, HANDSHAKE_TIMEOUT, MessageReader,
+    MessageWriter, Rejection, ServerTls, TlsIdentity, Token, TokenError, build_client_tls, build_server_tls,
+    get_timestamp, is_other_authority, split_stream,
 };
-
-/// Both ends abandon a connection whose handshake takes longer.
-pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-
-#[derive(Debug, thiserror::Error)]
-pub enum ConnectError {
-    #[error(transparent)]
-    Io(#[from] io::Error),
-    #[error(transparent)]
-    Receive(#[from] ReceiveError),
-    #[error("the handshake took longer than {HANDSHAKE_TIMEOUT:?}")]
-    Timeout,
-    /// A retry with the same configuration, token and program version fails again.
-    #[error("the handshake was refused: {0}")]
-    Rejected(Rejection),
-    /// Unlike `Rejected`, it may be temporary.
-    #[error("the handshake was refused for a reason that this release does not know")]
-    UnknownRejection,
-}
 
 /// Opens connections to servers of one role. Cheap to clone.
 #[derive(Clone)]

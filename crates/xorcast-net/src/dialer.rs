@@ -14,10 +14,11 @@ use rustls::pki_types::ServerName;
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout};
+use xorcast_config::{Address, AdvertisedAddress, ClusterConfig, PhoneListener};
 
 use crate::address::ATTEMPT_DELAY;
 use crate::http_proxy::HttpProxy;
-use crate::{Address, AdvertisedAddress, ClusterConfig, PhoneListener, ProxySettings, is_other_authority};
+use crate::{AddressExt, ProxySettings, is_other_authority};
 
 /// Replaces [`ATTEMPT_DELAY`] once an attempt has its TCP connection, since a second handshake loads the same server.
 const TLS_ATTEMPT_DELAY: Duration = Duration::from_secs(2);
@@ -250,7 +251,7 @@ impl Attempt {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::rollout::tests::generate_config;
+    use xorcast_config::create_example_config;
 
     fn advertise(config: &mut ClusterConfig, addresses: &[&str]) {
         config.advertised.venue = addresses.iter().map(|address| address.parse().unwrap()).collect();
@@ -258,7 +259,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn winner_comes_first_for_a_while_and_outlasts_its_removal() {
-        let mut config = generate_config(1, 1);
+        let mut config = create_example_config(1, 1);
         advertise(&mut config, &["app.test:1"]);
         let (dialer, listen_address) = (Dialer::new(&config), config.coordinators[0].phone_address.clone());
         let describe_attempts = || {

@@ -5,6 +5,9 @@
 //! | client | its highest version, and a zero byte | [`Hello`] |
 //! | server | a zero byte; or 1, 0 and the two versions that do not match | a [`PeerProtocol`] or a [`Rejection`] |
 
+use std::io;
+use std::time::Duration;
+
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -13,7 +16,26 @@ use xorcast_proto::wire::{decode_message, encode_message};
 use xorcast_proto::{Capabilities, PROTOCOL_VERSION, PeerProtocol, ReleaseVersion, SUPPORTED_VERSIONS, select_version};
 
 use crate::framing::{read_frame, write_frames};
-use crate::{ConnectError, ReceiveError, Token, TokenError, read_message};
+use crate::{ReceiveError, Token, TokenError, read_message};
+
+/// Both ends abandon a connection whose handshake takes longer.
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConnectError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Receive(#[from] ReceiveError),
+    #[error("the handshake took longer than {HANDSHAKE_TIMEOUT:?}")]
+    Timeout,
+    /// A retry with the same configuration, token and program version fails again.
+    #[error("the handshake was refused: {0}")]
+    Rejected(Rejection),
+    /// Unlike `Rejected`, it may be temporary.
+    #[error("the handshake was refused for a reason that this release does not know")]
+    UnknownRejection,
+}
 
 const MAX_HANDSHAKE_BYTES: usize = 4096;
 

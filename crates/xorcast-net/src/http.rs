@@ -11,13 +11,13 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_rustls::server::TlsStream;
+use xorcast_config::{ClusterConfig, ConfigError, InvalidSetting, ServerRole};
 use xorcast_proto::PROTOCOL_VERSION;
 use xorcast_proto::Timestamp;
 
 use crate::{
-    AcceptPolicy, AcceptedStream, Claims, ClientAddress, ClusterConfig, ConfigError, ConnectionHandle,
-    HANDSHAKE_TIMEOUT, InvalidSetting, ServerRole, ServerTls, TlsIdentity, Token, TokenError, accept_client,
-    build_client_tls, build_server_tls, get_timestamp, install_default_provider,
+    AcceptPolicy, AcceptedStream, Claims, ClientAddress, ConnectionHandle, HANDSHAKE_TIMEOUT, ServerTls, TlsIdentity,
+    Token, TokenError, accept_client, build_client_tls, build_server_tls, get_timestamp, install_default_provider,
 };
 
 const PROTOCOL_VERSION_HEADER: &str = "xorcast-protocol-version";

@@ -1,5 +1,7 @@
 //! Tunnels through an HTTP proxy.
 
+use crate::AddressExt;
+
 use std::io;
 
 use hyper::Uri;
@@ -8,8 +10,7 @@ use hyper_util::client::proxy::matcher::{Intercept, Matcher};
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
 use tower::{ServiceExt, service_fn};
-
-use crate::Address;
+use xorcast_config::Address;
 
 /// Decides which addresses have a proxy.
 pub struct ProxySettings(Matcher);

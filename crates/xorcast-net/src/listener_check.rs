@@ -7,8 +7,7 @@ use std::sync::{Arc, Once};
 use rustls::ServerConfig;
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
-
-use crate::PhoneListener;
+use xorcast_config::PhoneListener;
 
 /// Returns `config` without a certificate for the server names of other listeners than `listener`.
 pub(crate) fn require_listener(config: Arc<ServerConfig>, listener: PhoneListener) -> Arc<ServerConfig> {

@@ -2,10 +2,12 @@
 //!
 //! Android denies apps the netlink socket that announces changes, so the route is polled. A probe sends no packet.
 
+use crate::AddressExt;
+
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
-use crate::Address;
+use xorcast_config::Address;
 
 pub const ROUTE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 

@@ -14,29 +14,17 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, ServerConfig, SignatureScheme};
+use serde::{Deserialize, Serialize};
+use xorcast_config::{ClusterConfig, ConfigError, ServerRole, TrustAnchors, deserialize_pem};
 
-use crate::{ConfigError, TlsIdentity, TrustAnchors};
-
-/// The role that a server's certificate must name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ServerRole {
-    Coordinator,
-    Origin,
-    Radio,
-}
-
-impl ServerRole {
-    pub(crate) fn get_dns_name(self) -> &'static str {
-        match self {
-            Self::Coordinator => "coordinator.xorcast.internal",
-            Self::Origin => "origin.xorcast.internal",
-            Self::Radio => "radio.xorcast.internal",
-        }
-    }
-
-    pub(crate) fn get_server_name(self) -> ServerName<'static> {
-        self.get_dns_name().try_into().expect("role names are valid DNS names")
-    }
+/// A certificate and its private key, in PEM.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsIdentity {
+    #[serde(deserialize_with = "deserialize_pem")]
+    pub certificate: String,
+    #[serde(deserialize_with = "deserialize_pem")]
+    pub private_key: String,
 }
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange; see journal/transport.md")]
@@ -67,12 +55,22 @@ fn parse_roots(trust: &TrustAnchors) -> Result<Arc<RootCertStore>, ConfigError> 
     parse_root_store(&trust.ca_certificate)
 }
 
-pub(crate) fn parse_root_store(pem: &str) -> Result<Arc<RootCertStore>, ConfigError> {
+fn parse_root_store(pem: &str) -> Result<Arc<RootCertStore>, ConfigError> {
     let mut roots = RootCertStore::empty();
     for certificate in CertificateDer::pem_slice_iter(pem.as_bytes()) {
         roots.add(certificate.map_err(convert_pem_error)?).map_err(ConfigError::from_tls)?;
     }
     Ok(Arc::new(roots))
+}
+
+/// Returns a client configuration that verifies the CDN's host name, under `fill_ca_certificate` or else the public authorities.
+pub fn build_cdn_tls(config: &ClusterConfig) -> Result<ClientConfig, ConfigError> {
+    let roots = match &config.fill_ca_certificate {
+        Some(pem) => parse_root_store(pem)?,
+        None => RootCertStore::from_iter(webpki_roots::TLS_SERVER_ROOTS.iter().cloned()).into(),
+    };
+    let builder = ClientConfig::builder_with_provider(create_provider()).with_safe_default_protocol_versions();
+    Ok(builder.map_err(ConfigError::from_tls)?.with_root_certificates(roots).with_no_client_auth())
 }
 
 fn parse_identity(
@@ -108,7 +106,7 @@ pub fn verify_certificate(trust: &TrustAnchors, role: ServerRole, pem: &str) -> 
     result.map(drop).map_err(ConfigError::from_tls)
 }
 
-pub(crate) fn sign_with_identity(identity: &TlsIdentity, message: &[u8]) -> Result<Vec<u8>, ConfigError> {
+pub fn sign_with_identity(identity: &TlsIdentity, message: &[u8]) -> Result<Vec<u8>, ConfigError> {
     let (provider, (_, key)) = (create_provider(), parse_identity(identity)?);
     let key = provider.key_provider.load_private_key(key).map_err(ConfigError::from_tls)?;
     let signer = key.choose_scheme(&provider.signature_verification_algorithms.supported_schemes());
@@ -119,7 +117,7 @@ pub(crate) fn sign_with_identity(identity: &TlsIdentity, message: &[u8]) -> Resu
 }
 
 /// Returns whether the key of the certificate `pem` has signed `message`.
-pub(crate) fn verify_identity_signature(pem: &str, message: &[u8], signature: &[u8]) -> bool {
+pub fn verify_identity_signature(pem: &str, message: &[u8], signature: &[u8]) -> bool {
     let Ok(certificate) = parse_certificate(pem) else { return false };
     let mut algorithms = create_provider().signature_verification_algorithms.all.iter();
     webpki::EndEntityCert::try_from(&certificate).is_ok_and(|certificate| {

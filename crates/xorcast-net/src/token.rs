@@ -12,10 +12,11 @@ use minicbor::{Decode, Encode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xorcast_coding::{Signable, SigningKey, VerifyingKey};
+use xorcast_config::ConfigError;
 use xorcast_proto::wire::{decode_message, encode_message};
 use xorcast_proto::{PhoneId, Signed, Timestamp, VenueParameters};
 
-use crate::{ConfigError, get_timestamp};
+use crate::get_timestamp;
 
 /// Identifies the token format.
 const TOKEN_PREFIX: &str = "xc1.";

@@ -5,6 +5,8 @@ use std::time::{Duration, Instant};
 use axum::http::{HeaderMap, StatusCode};
 use minicbor::bytes::ByteVec;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use xorcast_cluster::*;
+use xorcast_config::ServerRole;
 use xorcast_net::*;
 use xorcast_proto::cbor::encode_cbor;
 use xorcast_proto::{PeerProtocol, PhoneId, PhoneMessage, VenueParameters};

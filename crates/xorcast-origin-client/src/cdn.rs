@@ -8,13 +8,13 @@ use http_body_util::Empty;
 use hyper::{Request, StatusCode, header};
 use tokio::time::{Instant, timeout};
 use xorcast_coding::{VerifyingKey, digest_piece, format_hash};
-use xorcast_net::{BaseUrl, ClusterConfig, ConfigError};
+use xorcast_config::{BaseUrl, ClusterConfig, ConfigError};
+use xorcast_net::build_cdn_tls;
 use xorcast_proto::Hash;
 
-use crate::fill::is_list_signed;
 use crate::fill_objects::{AUTHORIZATION_HEADER, AUTHORIZATION_LIFETIME, Authorizations, ObjectPart};
 use crate::http_connection::{HttpConnection, Transport, TransportError};
-use crate::protocol::FILL_SIGNATURE_BYTES;
+use crate::protocol::{FILL_SIGNATURE_BYTES, is_list_signed};
 
 /// Limit on the download of one object, against a CDN that sends it slowly. It needs 150 kbit/s by default.
 const OBJECT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -43,7 +43,7 @@ impl CdnClient {
         let Some(url) = config.fill_base_url.clone() else { return Ok(None) };
         Ok(Some(Self {
             url,
-            connection: HttpConnection::new(config.build_cdn_tls()?),
+            connection: HttpConnection::new(build_cdn_tls(config)?),
             origin_key: config.trust.origin_key,
             piece_bytes: config.venue.geometry.piece_bytes() as usize,
             key_id: String::new(),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use xorcast_coding::format_hash;
-use xorcast_net::Address;
+use xorcast_config::Address;
 use xorcast_proto::Hash;
 
 use crate::protocol::send_request;

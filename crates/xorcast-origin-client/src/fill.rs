@@ -8,8 +8,9 @@ use http_body_util::Empty;
 use hyper::{Request, StatusCode, header};
 use tokio::time::{Instant, timeout};
 use xorcast_api::ErrorBody;
-use xorcast_coding::{VerifyingKey, digest_piece, digest_piece_list, format_hash, validate_manifest};
-use xorcast_net::{Address, ClusterConfig, ConfigError, Dialer, ServerRole, Token, build_client_tls};
+use xorcast_coding::{VerifyingKey, digest_piece, format_hash, validate_manifest};
+use xorcast_config::{Address, ClusterConfig, ConfigError, ServerRole};
+use xorcast_net::{Dialer, Token, build_client_tls};
 use xorcast_proto::{
     ChannelId, ContentId, FillGrant, Geometry, Hash, Manifest, PhoneId, PieceIndex, Signed, cbor, list_origins,
 };
@@ -19,7 +20,7 @@ use crate::fill_objects::{AUTHORIZATIONS_PATH, Authorizations, MAX_AUTHORIZED_CL
 use crate::http_connection::{HttpConnection, Transport, TransportError};
 use crate::protocol::{
     CHANNEL_HEADER, FILL_GRANT_HEADER, FILL_PART_SEPARATOR, FILL_SIGNATURE_BYTES, FillPart, FillResource,
-    MANIFESTS_PATH, OFFLINE_PLAY_HEADER, format_fill_grant, format_resource_path, get_max_fill_pieces,
+    MANIFESTS_PATH, OFFLINE_PLAY_HEADER, format_fill_grant, format_resource_path, get_max_fill_pieces, is_list_signed,
 };
 
 const MAX_AUTHORIZATIONS_BYTES: usize = 64 << 10;
@@ -333,12 +334,6 @@ impl FillClient {
     }
 }
 
-/// Returns whether `body` starts with the origin's signature over `digests`.
-pub(crate) fn is_list_signed(origin_key: &VerifyingKey, body: &[u8], encoding_hash: &Hash, digests: &[Hash]) -> bool {
-    let Some(&signature) = body.as_chunks().0.first_chunk() else { return false };
-    origin_key.verify(&Signed::new(digest_piece_list(encoding_hash, digests), signature)).is_ok()
-}
-
 /// Hashes the pieces of one response as they arrive, while they are in the processor's cache.
 struct FillVerifier<'a> {
     pieces: Vec<(&'a Hash, PieceIndex)>,
@@ -386,7 +381,7 @@ impl<'a> FillVerifier<'a> {
 
 #[cfg(test)]
 mod tests {
-    use xorcast_coding::SigningKey;
+    use xorcast_coding::{SigningKey, digest_piece_list};
 
     use super::*;
 

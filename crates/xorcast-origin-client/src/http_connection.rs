@@ -13,7 +13,8 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::ClientConfig;
 use tokio_rustls::rustls::pki_types::ServerName;
-use xorcast_net::{Address, Dialer, HANDSHAKE_TIMEOUT};
+use xorcast_config::Address;
+use xorcast_net::{Dialer, HANDSHAKE_TIMEOUT};
 
 /// A download fails after this long without a byte.
 const READ_TIMEOUT: Duration = Duration::from_secs(30);

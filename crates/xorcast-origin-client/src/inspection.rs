@@ -6,8 +6,8 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
 use xorcast_api::Clip;
 use xorcast_coding::format_hash;
+use xorcast_config::Address;
 use xorcast_media::FileFacts;
-use xorcast_net::Address;
 use xorcast_proto::{Hash, MediaType};
 
 use crate::PublishError;

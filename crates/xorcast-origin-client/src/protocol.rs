@@ -4,7 +4,7 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use reqwest::header::{HeaderMap, HeaderName};
 use xorcast_api::ErrorBody;
-use xorcast_coding::format_hash;
+use xorcast_coding::{VerifyingKey, digest_piece_list, format_hash};
 use xorcast_proto::{FillGrant, Geometry, Hash, PieceIndex, Playback, Signed, cbor};
 
 /// Limit on an `OriginRequest`: 65,536 piece indexes of 3 bytes, and an authorization.
@@ -122,4 +122,10 @@ pub async fn send_request(request: reqwest::RequestBuilder) -> Result<reqwest::R
         status if status.is_success() => Ok(response),
         status => Err(response.json().await.map_or_else(|_| status.to_string(), |body: ErrorBody| body.error)),
     }
+}
+
+/// Returns whether `body` starts with the origin's signature over `digests`.
+pub(crate) fn is_list_signed(origin_key: &VerifyingKey, body: &[u8], encoding_hash: &Hash, digests: &[Hash]) -> bool {
+    let Some(&signature) = body.as_chunks().0.first_chunk() else { return false };
+    origin_key.verify(&Signed::new(digest_piece_list(encoding_hash, digests), signature)).is_ok()
 }

@@ -14,7 +14,8 @@ use tokio::fs::File;
 use tokio::io::{AsyncSeekExt, AsyncWriteExt};
 use xorcast_api::{Clip, MIN_COPY_COUNT};
 use xorcast_coding::{ManifestError, VerifyingKey, hash_encoding, validate_clip_size, verify_manifest};
-use xorcast_net::{Address, ClusterConfig, ConfigError, ServerRole, Token, build_https_client};
+use xorcast_config::{Address, ClusterConfig, ConfigError, ServerRole};
+use xorcast_net::{Token, build_https_client};
 use xorcast_proto::{Geometry, Hash, Manifest, Playback, Signed};
 
 use crate::protocol::{UPLOAD_CHECK_PATH, format_clip_path, format_playback_header, send_request};

@@ -1,6 +1,7 @@
 //! A response whose bytes arrive over a long time.
 
 use tokio::io::AsyncWriteExt;
+use xorcast_cluster::*;
 use xorcast_net::*;
 use xorcast_origin_client::{FetchClient, FetchEvent};
 use xorcast_proto::timing::ORIGIN_KEEPALIVE_INTERVAL;

@@ -12,7 +12,8 @@ use axum::http::{HeaderMap, StatusCode};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Notify, watch};
 use xorcast_api::{ApiClient, OriginPolicy, POLICY_POLL_INTERVAL, Phase, REVOKED_TOKENS_PATH};
-use xorcast_net::{Address, Claims, ClusterConfig, Scope, TokenCache, TokenError, get_timestamp};
+use xorcast_config::{Address, ClusterConfig};
+use xorcast_net::{Claims, Scope, TokenCache, TokenError, get_timestamp};
 use xorcast_proto::Timestamp;
 
 use crate::http_error::HttpError;

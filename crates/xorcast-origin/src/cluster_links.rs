@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use tokio::task::JoinSet;
 use xorcast_api::ApiClient;
-use xorcast_net::{ClusterConfig, Token};
+use xorcast_config::ClusterConfig;
+use xorcast_net::Token;
 use xorcast_origin_core::Voter;
 use xorcast_proto::{ReplicaIndex, to_bytes_per_second};
 

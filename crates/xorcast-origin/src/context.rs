@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use xorcast_coding::SigningKey;
-use xorcast_net::ClusterConfig;
+use xorcast_config::ClusterConfig;
 
 use crate::access::AccessControl;
 use crate::archive::ArchiveHost;

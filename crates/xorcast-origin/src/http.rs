@@ -12,11 +12,13 @@ use axum::{Json, Router};
 use futures_util::StreamExt;
 use tokio::sync::oneshot;
 use xorcast_api::{ARCHIVE_PATH, Phase, RETENTION_PATH, REVOKED_TOKENS_PATH};
-use xorcast_net::{NODE_REPORT_PATH, NodeReport, Scope, classify_request, get_timestamp, has_same_protocol};
+use xorcast_cluster::NODE_REPORT_PATH;
+use xorcast_net::{Scope, classify_request, get_timestamp, has_same_protocol};
 use xorcast_origin_client::fill_objects::{AUTHORIZATIONS_PATH, OBJECTS_PATH, PERMISSIONS_PATH};
 use xorcast_origin_client::protocol::{MANIFESTS_PATH, UPLOAD_CHECK_PATH};
 use xorcast_origin_client::{INSPECTIONS_PATH, PIECE_DIGESTS_PATH};
 use xorcast_origin_core::{ShareRequest, ShareVote};
+use xorcast_rollout::NodeReport;
 
 use crate::archive::answer_archive_request;
 use crate::context::Context;
@@ -42,7 +44,7 @@ pub fn build_router(context: Arc<Context>, token: &xorcast_net::Token) -> Router
     let started_at = get_timestamp();
     let get_node_report = async move |state: State<Arc<Context>>| {
         let config = state.latest_config.borrow().clone();
-        let mut report = NodeReport::new(config.revision, &config, started_at);
+        let mut report = xorcast_cluster::create_node_report(config.revision, &config, started_at);
         state.phone_contact.add_to_report(&mut report);
         let disk_fault = state.disk_monitor.get_fault().map(|fault| fault.to_string());
         let is_ready = check_service(&state).is_ok();

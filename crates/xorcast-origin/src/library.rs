@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
 use xorcast_coding::{format_hash, hash_encoding};
-use xorcast_net::Address;
+use xorcast_config::Address;
 use xorcast_origin_client::Inspection;
 use xorcast_origin_client::protocol::{format_clip_path, parse_playback_header, send_request};
 use xorcast_proto::{Geometry, Hash, MAX_SEGMENTS, Manifest, PieceIndex};
@@ -380,7 +380,9 @@ impl Library {
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
-    use xorcast_net::{ClusterSetup, ServerRole, Topology, build_https_client};
+    use xorcast_cluster::{ClusterSetup, Topology};
+    use xorcast_config::ServerRole;
+    use xorcast_net::build_https_client;
     use xorcast_origin_core::ClipPieces;
     use xorcast_proto::VenueParameters;
 

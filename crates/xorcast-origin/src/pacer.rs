@@ -9,7 +9,8 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use xorcast_api::Phase;
-use xorcast_net::{Address, ConnectionClass, ConnectionHandle, get_timestamp, sleep_until};
+use xorcast_config::Address;
+use xorcast_net::{ConnectionClass, ConnectionHandle, get_timestamp, sleep_until};
 use xorcast_origin_client::protocol::send_request;
 use xorcast_origin_core::{
     CONNECTION_WINDOW_BYTES, ConnectionId, MIN_SHARE_REQUEST_INTERVAL, Origin, OriginConfig, OriginOutput,

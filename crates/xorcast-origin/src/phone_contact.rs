@@ -2,9 +2,10 @@
 
 use std::sync::Mutex;
 
-use xorcast_net::{NodeReport, get_timestamp};
+use xorcast_net::get_timestamp;
 use xorcast_proto::timing::ORIGIN_TIMEOUT;
 use xorcast_proto::{ChannelId, PhoneId, Timestamp, list_origins};
+use xorcast_rollout::NodeReport;
 
 use crate::lock_mutex;
 

@@ -10,7 +10,8 @@ use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use xorcast_coding::{format_hash, parse_hash};
-use xorcast_net::{Address, Scope};
+use xorcast_config::Address;
+use xorcast_net::Scope;
 use xorcast_origin_client::protocol::send_request;
 
 use crate::context::Context;

@@ -7,10 +7,9 @@ use std::time::Duration;
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
 use xorcast_api::ArchiveTransport;
-use xorcast_net::{
-    Acceptor, ClusterConfig, ConfigError, HttpsListener, OriginSecrets, PhoneListener, ServerRole, build_https_client,
-    create_https_client_builder, serve_http,
-};
+use xorcast_cluster::OriginSecrets;
+use xorcast_config::{ClusterConfig, ConfigError, PhoneListener, ServerRole};
+use xorcast_net::{Acceptor, AddressExt, HttpsListener, build_https_client, create_https_client_builder, serve_http};
 use xorcast_origin_core::OriginConfig;
 
 use crate::access::AccessControl;

@@ -174,14 +174,8 @@ impl Store {
     }
 
     fn write_atomically<T>(&self, path: &Path, write: impl FnOnce(&File) -> io::Result<T>) -> Result<T, StoreError> {
-        let write_file = || {
-            let file = self.create_temporary_file()?;
-            let value = write(file.as_file())?;
-            file.as_file().sync_all()?;
-            file.persist(path)?;
-            File::open(path.parent().expect("the path is inside the store"))?.sync_all().map(|()| value)
-        };
-        write_file().map_err(StoreError::from_io(path))
+        let replace_file = |file| xorcast_net::replace_file_with(file, path, write);
+        self.create_temporary_file().and_then(replace_file).map_err(StoreError::from_io(path))
     }
 
     fn get_clip_path(&self, encoding_hash: &Hash) -> PathBuf {

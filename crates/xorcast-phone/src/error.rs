@@ -4,7 +4,8 @@ use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use xorcast_net::{ConfigError, Rejection, TokenError};
+use xorcast_config::ConfigError;
+use xorcast_net::{Rejection, TokenError};
 use xorcast_phone_core::{DownloadError, is_out_of_space};
 use xorcast_proto::{CellId, PhoneId, RefusalReason};
 

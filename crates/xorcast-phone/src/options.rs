@@ -5,7 +5,8 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
-use xorcast_net::{ClusterConfig, Token};
+use xorcast_config::ClusterConfig;
+use xorcast_net::Token;
 use xorcast_proto::{CellId, ChannelId, Holding, Role};
 
 /// The default of [`PhoneOptions::min_free_bytes`] in pieces: the buffers of one typical request.
@@ -94,10 +95,10 @@ impl PhoneOptions {
     }
 
     /// Like [`Self::new_offline`], and also returns the cluster's keys.
-    pub(crate) fn new_offline_with_setup(data_directory: &std::path::Path) -> (Self, xorcast_net::ClusterSetup) {
+    pub(crate) fn new_offline_with_setup(data_directory: &std::path::Path) -> (Self, xorcast_cluster::ClusterSetup) {
         let venue = xorcast_proto::VenueParameters::reference(50);
-        let topology = xorcast_net::Topology::allocate_loopback(3, 1, venue.cell_count).unwrap();
-        let setup = xorcast_net::ClusterSetup::generate(venue, topology).unwrap();
+        let topology = xorcast_cluster::Topology::allocate_loopback(3, 1, venue.cell_count).unwrap();
+        let setup = xorcast_cluster::ClusterSetup::generate(venue, topology).unwrap();
         let token = setup.issue_token(xorcast_net::Scope::Phone(xorcast_proto::PhoneId(1)));
         (Self::new(setup.config.clone(), token, data_directory.to_owned(), CellId(0), 0), setup)
     }

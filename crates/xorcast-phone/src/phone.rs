@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use xorcast_net::{ClusterConfig, Token, get_timestamp};
+use xorcast_config::ClusterConfig;
+use xorcast_net::{Token, get_timestamp};
 use xorcast_phone_core::Battery;
 use xorcast_proto::CellId;
 

@@ -1,7 +1,8 @@
 //! The order and the fields of the console's events.
 
 use serde_json::{Value, json};
-use xorcast_net::{ClusterSetup, Scope, Topology};
+use xorcast_cluster::{ClusterSetup, Topology};
+use xorcast_net::Scope;
 use xorcast_phone::console::Console;
 use xorcast_phone::{CellId, Phone, PhoneOptions};
 use xorcast_proto::{PhoneId, VenueParameters};

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use tempfile::tempdir;
 use tokio::io::{AsyncBufReadExt, BufReader};
-use xorcast_net::{ClusterSetup, Scope, Topology};
+use xorcast_cluster::{ClusterSetup, Topology};
+use xorcast_net::Scope;
 use xorcast_phone::console::{Console, Event};
 use xorcast_phone::{CellId, Phone, PhoneOptions, RefusalReason, RequestError, SharingLimits};
 use xorcast_proto::{MAX_OPEN_REQUESTS_PER_PHONE, PhoneId, VenueParameters};

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use tokio::net::TcpListener;
 use tokio::time::timeout;
+use xorcast_cluster::{ClusterSetup, Topology};
 use xorcast_coding::Listing;
-use xorcast_net::{Acceptor, ClusterSetup, MessageReader, Scope, Topology};
+use xorcast_net::{Acceptor, AddressExt, MessageReader, Scope};
 use xorcast_phone::{CellId, Phone, PhoneOptions};
 use xorcast_proto::{
     CatalogMessage, CatalogRequest, ContentId, CoordinatorMessage, Epoch, Grant, GrantSerial, ListingSummary,
@@ -24,7 +25,7 @@ async fn start_phone(directory: &std::path::Path) -> (Phone, ClusterSetup, [TcpL
     let setup = ClusterSetup::generate(venue, topology).unwrap();
     let listeners = [0, 1].map(|index| setup.config.coordinators[index].phone_address.listen().unwrap());
     let (config, token) = (setup.config.clone(), setup.issue_token(Scope::Phone(PhoneId(1))));
-    let config = xorcast_net::ClusterConfig { emulate_control_rtt: false, ..config };
+    let config = xorcast_config::ClusterConfig { emulate_control_rtt: false, ..config };
     let options = PhoneOptions::new(config, token, directory.to_owned(), CellId(0), 1 << 20);
     (Phone::start(options).await.unwrap(), setup, listeners)
 }

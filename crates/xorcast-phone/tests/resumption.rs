@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use tokio::net::TcpListener;
 use tokio::time::timeout;
-use xorcast_net::{
-    Acceptor, ClusterConfig, ClusterSetup, MessageReader, MessageWriter, Scope, Topology, get_timestamp,
-};
+use xorcast_cluster::{ClusterSetup, Topology};
+use xorcast_config::ClusterConfig;
+use xorcast_net::{Acceptor, AddressExt, MessageReader, MessageWriter, Scope, get_timestamp};
 use xorcast_phone::{CellId, Phone, PhoneOptions, RadioBackEnd, RequestError};
 use xorcast_proto::{CoordinatorMessage, Epoch, PhoneId, PhoneMessage, RefusalReason, ReplicaIndex, VenueParameters};
 

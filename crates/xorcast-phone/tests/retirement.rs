@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use xorcast_net::{Acceptor, ClusterSetup, Scope, Topology};
+use xorcast_cluster::{ClusterSetup, Topology};
+use xorcast_net::{Acceptor, AddressExt, Scope};
 use xorcast_phone::{CellId, Phone, PhoneOptions};
 use xorcast_proto::{
     Assignment, AssignmentEntry, ContentId, CoordinatorMessage, Layout, PhoneId, PhoneMessage, RetirementNotice, Role,

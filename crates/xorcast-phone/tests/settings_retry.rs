@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
-use xorcast_net::{ClusterSetup, Scope, Topology};
+use xorcast_cluster::{ClusterSetup, Topology};
+use xorcast_net::Scope;
 use xorcast_phone::{CellId, Phone, PhoneOptions};
 use xorcast_proto::{PhoneId, VenueParameters};
 

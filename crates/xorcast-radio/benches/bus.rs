@@ -6,7 +6,8 @@ use std::time::Duration;
 use divan::Bencher;
 use divan::counter::ItemsCount;
 use rustix::time::{ClockId, clock_gettime};
-use xorcast_net::{ClusterSetup, Scope, Topology};
+use xorcast_cluster::{ClusterSetup, Topology};
+use xorcast_net::Scope;
 use xorcast_proto::{CellId, ContentId, FrameHeader, PhoneId, RoundTag, Term, Timestamp, VenueParameters};
 use xorcast_radio::*;
 

@@ -9,10 +9,8 @@ use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedReadHalf;
 use tokio::sync::mpsc;
-use xorcast_net::{
-    Backoff, ClusterConfig, ConfigError, ConnectError, Connector, MessageWriter, RadioConfig, ReceiveError, Token,
-    get_timestamp,
-};
+use xorcast_config::{ClusterConfig, ConfigError, RadioConfig};
+use xorcast_net::{Backoff, ConnectError, Connector, MessageWriter, ReceiveError, Token, get_timestamp};
 use xorcast_proto::CellId;
 
 use crate::bus_protocol::StampedCommand;

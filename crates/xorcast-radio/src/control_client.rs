@@ -1,9 +1,7 @@
 //! The client with which a test harness moves phones and changes radio conditions.
 
-use xorcast_net::{
-    Address, ClusterConfig, ConfigError, ConnectError, Connector, MessageReader, MessageWriter, Scope, Token,
-    TokenError,
-};
+use xorcast_config::{Address, ClusterConfig, ConfigError};
+use xorcast_net::{ConnectError, Connector, MessageReader, MessageWriter, Scope, Token, TokenError};
 use xorcast_proto::{CellId, PhoneId};
 
 use crate::bus_protocol::{ControlRequest, ControlResponse, MAX_MESSAGE_BYTES};

@@ -8,6 +8,7 @@ mod control_client;
 mod event_batch;
 mod multicast;
 mod radio;
+#[cfg(feature = "server")]
 mod server;
 
 pub use bus_protocol::{CellStatistics, ControlError};
@@ -15,5 +16,6 @@ pub use control_client::*;
 pub use event_batch::EventBatch;
 pub use multicast::*;
 pub use radio::{Radio, RadioSender};
+#[cfg(feature = "server")]
 pub use server::*;
 pub use xorcast_radio_core::*;

@@ -6,7 +6,9 @@ use std::path::PathBuf;
 use comfy_table::{Table, presets};
 use serde::Serialize;
 use xorcast_api::{ApiClient, ApiError};
-use xorcast_net::{CONFIG_FILE, ClusterConfig, SecretFile, Token};
+use xorcast_cluster::SecretFile;
+use xorcast_config::{CONFIG_FILE, ClusterConfig};
+use xorcast_net::{ConfigFile, Token};
 
 #[derive(clap::Args)]
 pub struct ApiArguments {
@@ -30,7 +32,7 @@ impl ApiArguments {
         let default_path = default_paths.iter().find(|path| path.exists()).unwrap_or(&default_paths[0]);
         let token = Token::load(self.token_file.as_ref().unwrap_or(default_path))?;
         // The caller can be inside a runtime, which cannot start another on its thread.
-        std::thread::scope(|scope| scope.spawn(|| block_on(config.resolve_server_names())).join())
+        std::thread::scope(|scope| scope.spawn(|| block_on(xorcast_net::resolve_server_names(&config))).join())
             .expect("name resolution does not panic")?;
         Ok((config, token))
     }

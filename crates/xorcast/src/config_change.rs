@@ -6,10 +6,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use xorcast_api::ApiClient;
-use xorcast_net::{
-    CA_FILE, ClusterConfig, ClusterSampler, ClusterSurvey, Dependency, RESTART_TIMEOUT, ROLLOUT_POLL_INTERVAL,
-    ServerId, ServerRole, Token, replace_file,
-};
+use xorcast_cluster::{CA_FILE, ClusterSampler};
+use xorcast_config::{ClusterConfig, ServerId, ServerRole};
+use xorcast_net::{ConfigFile, Token, replace_file};
+use xorcast_rollout::{ClusterSurvey, Dependency, RESTART_TIMEOUT, ROLLOUT_POLL_INTERVAL};
 
 use crate::api_command::ApiArguments;
 use crate::wait_arguments::{WaitArguments, create_wait_reporter};
@@ -72,7 +72,7 @@ impl<'a> ConfigChange<'a> {
         if config != self.committed {
             config.revision += 1;
             self.committed.validate_successor(&config)?;
-            xorcast_net::validate_config(&config)?;
+            xorcast_config::validate_config(&config)?;
         }
         self.back_up_outdated_file(&config)?;
         // An unchanged configuration is sent too, because an interrupted command's change can still be on its way.

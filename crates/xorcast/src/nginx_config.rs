@@ -1,6 +1,6 @@
 //! The configuration of an nginx load balancer that gives phones one address for all servers.
 
-use xorcast_net::ClusterConfig;
+use xorcast_config::ClusterConfig;
 
 /// Returns a `stream` block with a `listen` directive for each of `listen_addresses`.
 pub fn format_nginx_config(config: &ClusterConfig, listen_addresses: &[String]) -> String {

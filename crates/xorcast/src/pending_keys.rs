@@ -8,7 +8,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
-use xorcast_net::{CONFIG_FILE, ClusterConfig, ClusterSetup, SecretFile, Token, TrustAnchors, replace_file};
+use xorcast_cluster::{ClusterSetup, SecretFile};
+use xorcast_config::{CONFIG_FILE, ClusterConfig, TrustAnchors};
+use xorcast_net::{Token, replace_file};
 
 /// Keys that a failed command has left for longer are not new: they can be in a copy of the directory, and their
 /// tokens have lost that much of their lifetime.

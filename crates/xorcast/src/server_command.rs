@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::watch;
-use xorcast_net::{
-    Claims, ClusterConfig, ClusterSampler, ConfigError, ServerId, ServerRole, Survey, Surveyor, step_clock,
-    wait_for_restart_turn, wait_for_shutdown_signal,
-};
+use xorcast_cluster::{ClusterSampler, Surveyor, wait_for_restart_turn};
+use xorcast_config::{ClusterConfig, ConfigError, ServerId, ServerRole};
+use xorcast_net::{Claims, ConfigFile, step_clock, wait_for_shutdown_signal};
+use xorcast_rollout::Survey;
 
 use crate::api_command::block_on;
 
@@ -127,7 +127,7 @@ impl Server<'_> {
     /// Stores `next`, and fails if it has moved this server.
     async fn adopt_config(&self, config: &ClusterConfig, next: &ClusterConfig) -> Result<(), ConfigError> {
         tracing::info!(revision = next.revision, "the cluster configuration has changed");
-        next.save_latest_with_retries(self.data_directory).await;
+        xorcast_cluster::save_latest_with_retries(next, self.data_directory).await;
         config.check_server_addresses(next, self.role, self.index)
     }
 
@@ -175,8 +175,9 @@ impl Server<'_> {
 
 #[cfg(test)]
 mod tests {
-    use xorcast_net::{ClusterSetup, NodeReport, NodeSample, SampleError, Topology};
+    use xorcast_cluster::{ClusterSetup, Topology};
     use xorcast_proto::{Timestamp, VenueParameters};
+    use xorcast_rollout::{NodeReport, NodeSample, SampleError};
 
     use super::*;
 
@@ -189,8 +190,11 @@ mod tests {
         let setup = ClusterSetup::generate(VenueParameters::reference(50), topology).unwrap();
         let (claims, config) = (setup.origin.token.read_unverified_claims().ok(), Arc::new(setup.config));
         let samples = clocks.map(|(clock_offset_s, is_clock_confirmed, agreeing_origin_count)| {
-            let report =
-                NodeReport { is_clock_confirmed, agreeing_origin_count, ..NodeReport::new(0, &config, Timestamp(0)) };
+            let report = NodeReport {
+                is_clock_confirmed,
+                agreeing_origin_count,
+                ..NodeReport::new(0, &config, Timestamp(0), Timestamp(0))
+            };
             Ok(NodeSample { report, config: config.clone(), clock_offset_s, clock_error_s: 0.01 })
         });
         let origin = Server { role: ServerRole::Origin, index: 0, data_directory: Path::new(""), claims };

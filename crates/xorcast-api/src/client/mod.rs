@@ -13,7 +13,8 @@ use std::time::{Duration, Instant};
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use xorcast_net::{ClusterConfig, ConfigError, Rejection, ServerRole, Token, build_https_client, is_other_authority};
+use xorcast_config::{ClusterConfig, ConfigError, ServerRole};
+use xorcast_net::{Rejection, Token, build_https_client, is_other_authority};
 
 use crate::types::*;
 

@@ -12,7 +12,8 @@ use axum::http::{StatusCode, header};
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use xorcast_net::{ClusterConfig, Scope, Token, TokenError};
+use xorcast_config::ClusterConfig;
+use xorcast_net::{Scope, Token, TokenError};
 
 use super::error::EditingError;
 use super::upload::{check_upload, forward_upload};

@@ -15,8 +15,9 @@ use axum::routing::get;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
+use xorcast_config::ClusterConfig;
 use xorcast_dashboard::{Alert, Severity, render_message_page};
-use xorcast_net::{ClusterConfig, HttpListener, generate_random_bytes, serve_http};
+use xorcast_net::{HttpListener, generate_random_bytes, serve_http};
 
 use super::{EDITING_PATH, build_editing_router, build_page_headers};
 use crate::{ApiClient, Problem, merge_problems};

@@ -9,7 +9,8 @@ use axum::http::{HeaderMap, StatusCode, header};
 use futures_util::future::select_ok;
 use serde::Deserialize;
 use xorcast_coding::validate_clip_size;
-use xorcast_net::{Address, ServerRole, build_https_client};
+use xorcast_config::{Address, ServerRole};
+use xorcast_net::build_https_client;
 use xorcast_proto::{validate_clip_id, validate_title};
 
 use super::editing::{Caller, ClipRow};

@@ -8,8 +8,9 @@ use axum::extract::State;
 use bytes::Bytes;
 use futures_util::future::join_all;
 use xorcast_api::REVOKED_TOKENS_PATH;
+use xorcast_config::{OriginConfig, ServerRole};
 use xorcast_control::Command;
-use xorcast_net::{Claims, OriginConfig, Scope, ServerRole, Token, build_https_client};
+use xorcast_net::{Claims, Scope, Token, build_https_client};
 
 use super::error::HttpError;
 use super::handler::{ContextState, JsonResult, wait_for_commit};

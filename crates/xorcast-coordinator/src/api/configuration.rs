@@ -8,13 +8,15 @@ use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use serde::Deserialize;
 use xorcast_api::Phase;
-use xorcast_coding::VerifyingKey;
+use xorcast_cluster::find_untrusted_server;
+use xorcast_config::{ClusterConfig, ServerRole};
 use xorcast_control::{Command, CommandError, StoredConfig};
-use xorcast_net::{
-    ChangeCondition, ClusterConfig, ClusterSurvey, NodeReport, RESTART_TIMEOUT, ROLLOUT_POLL_INTERVAL, ServerRole,
-    build_client_tls, find_untrusted_server,
+use xorcast_net::build_client_tls;
+use xorcast_proto::{ContentId, Manifest, Signed};
+use xorcast_rollout::{
+    ChangeCondition, ChangeError, ChangePlan, ChangeRequest, ClusterSurvey, NodeReport, RESTART_TIMEOUT,
+    ROLLOUT_POLL_INTERVAL, plan_config_change,
 };
-use xorcast_proto::{ContentId, Manifest, ReleaseVersion, Signed};
 
 use super::body::{BoundedList, MAX_LIST_LENGTH};
 use super::committer::Committer;
@@ -57,46 +59,30 @@ pub async fn set_config(
     mut committer: Committer,
     text: String,
 ) -> JsonResult<u64> {
-    let (current, mut next) =
-        (get_committed_config(&context)?, ClusterConfig::parse(&text).map_err(HttpError::for_invalid_input)?);
-    if committer.is_repeated() && (ClusterConfig { revision: current.revision, ..next.clone() }) == *current {
-        return Ok(Json(current.revision));
-    }
-    let (is_successor, phase, min_revision) = {
+    let current = get_committed_config(&context)?;
+    let config = ClusterConfig::parse(&text).map_err(HttpError::for_invalid_input)?;
+    let request = ChangeRequest { config, is_repeated: committer.is_repeated(), is_exclusive: query.is_exclusive };
+    let (phase, min_revision) = {
         let state = context.venue.read_state();
-        (next.revision == current.revision + 1, state.get_phase(), state.get_min_config_revision())
+        (state.get_phase(), state.get_min_config_revision())
     };
-    if next != *current {
-        next.revision = next.revision.max(min_revision);
-    }
-    if committer.is_repeated() {
-        return Ok(Json(next.revision));
-    } else if next == *current && !query.is_exclusive {
-        // The write changes nothing, but supersedes a delayed change that the operator is undoing.
-        let config = context.venue.read_state().get_config().clone();
-        committer.commit_command(Command::SetConfig { config, needs_allocation: false }).await?;
-        return Ok(Json(next.revision));
-    } else if !is_successor {
-        return Err(CommandError::StaleConfig { revision: current.revision }.into());
-    }
-    current.validate_successor(&next).map_err(HttpError::for_invalid_input)?;
-    let (min_version, own_version) = (next.min_phone_version, ReleaseVersion::get_own());
-    if min_version > own_version {
-        let cause =
-            format!("`min_phone_version` is {min_version}; expected at most the servers' version, {own_version}");
-        return Err(HttpError::for_invalid_input(cause));
-    }
-    let permitted_trusts = [current.trust.clone(), current.trust.without_previous_keys()];
-    if !permitted_trusts.contains(&next.trust) && !current.trust.can_rotate_to(&next.trust) {
-        let cause = "`trust` has other keys or another authority; expected the cluster's, or a step of `xorcast keys`";
-        return Err(HttpError::for_invalid_input(cause));
-    }
+    let next = match plan_config_change(&current, min_revision, request) {
+        Ok(ChangePlan::Answer { revision }) => return Ok(Json(revision)),
+        Ok(ChangePlan::CommitCurrent) => {
+            let config = context.venue.read_state().get_config().clone();
+            committer.commit_command(Command::SetConfig { config, needs_allocation: false }).await?;
+            return Ok(Json(current.revision));
+        }
+        Ok(ChangePlan::Commit(next)) => *next,
+        Err(ChangeError::StaleRevision) => return Err(CommandError::StaleConfig { revision: current.revision }.into()),
+        Err(error) => return Err(HttpError::for_invalid_input(error)),
+    };
     let changes = current.list_changes(&next).join(", ");
     committer.audit_entry.describe_request(format!("commit revision {}: {changes}", next.revision));
 
     committer.conditions.phase = Some(phase);
     let survey = fetch_stable_survey(&current).await?;
-    let needs_idle_cluster = match survey.plan_config_change(&current, &next, phase == Phase::Live) {
+    let needs_idle_cluster = match survey.find_change_condition(&current, &next, phase == Phase::Live) {
         ChangeCondition::None => false,
         ChangeCondition::NoOpenRequest => true,
         ChangeCondition::Wait(dependency) => return Err(HttpError::for_wait(dependency)),
@@ -142,10 +128,6 @@ fn get_committed_config(context: &Context) -> Result<Arc<ClusterConfig>, HttpErr
     context.configs.get_committed().map_err(HttpError::for_unavailable_service)
 }
 
-fn is_key_trusted(key: VerifyingKey, trusted: VerifyingKey) -> bool {
-    key == trusted.without_previous_key() || Some(key) == trusted.get_previous_key()
-}
-
 /// A running server that has not answered can have the keys that a change drops.
 fn require_observed_servers(context: &Context, survey: &ClusterSurvey) -> Result<(), HttpError> {
     if let Some(&index) = list_unobserved_origins(&context.venue.read_state(), survey).first() {
@@ -160,11 +142,9 @@ fn require_observed_servers(context: &Context, survey: &ClusterSurvey) -> Result
     }
 }
 
-/// An origin with new certificates can still have a token that a replica signed with the previous key.
 fn check_origin_tokens(survey: &ClusterSurvey, next: &ClusterConfig) -> Result<(), HttpError> {
-    let is_untrusted = |key| !is_key_trusted(key, next.trust.token_key);
-    match survey.origins.list_samples().find(|(_, sample)| sample.report.token_key.is_some_and(is_untrusted)) {
-        Some((index, _)) => Err(HttpError::new(
+    match survey.find_untrusted_origin_token(&next.trust) {
+        Some(index) => Err(HttpError::new(
             StatusCode::CONFLICT,
             format!("origin {index} runs with a token whose key the new `trust` does not accept; put {TOKEN_REMEDY}"),
         )),

@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::State;
+use xorcast_cluster::ClusterSampler;
+use xorcast_config::ClusterConfig;
 use xorcast_control::VenueState;
-use xorcast_net::{ClusterConfig, ClusterSampler, ClusterSurvey};
+use xorcast_rollout::ClusterSurvey;
 
 use super::error::HttpError;
 use crate::context::Context;

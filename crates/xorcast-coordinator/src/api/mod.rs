@@ -132,8 +132,8 @@ fn build_router(context: Arc<Context>) -> Router {
     ];
     let mut router =
         Router::new().route("/healthz", routing::get("ok\n")).route("/readyz", routing::get(status::check_readiness));
-    router = router.route(xorcast_net::NODE_REPORT_PATH, routing::get(configuration::get_node_report));
-    router = router.route(xorcast_net::REVOCATIONS_PATH, routing::get(radios::list_revoked_ids));
+    router = router.route(xorcast_cluster::NODE_REPORT_PATH, routing::get(configuration::get_node_report));
+    router = router.route(xorcast_cluster::REVOCATIONS_PATH, routing::get(radios::list_revoked_ids));
     let mut document = DocumentBuilder::new();
     for (path, endpoint, permission, consistency) in routes {
         document.add_operation(path, &endpoint, permission.get_scope_name());

@@ -12,7 +12,7 @@ use schemars::generate::SchemaSettings;
 use schemars::{JsonSchema, SchemaGenerator};
 use serde_json::{Value, json};
 use xorcast_api::{ErrorBody, IDEMPOTENCY_KEY_HEADER, UploadQuery, UploadResult};
-use xorcast_net::ClusterConfig;
+use xorcast_config::ClusterConfig;
 
 use super::body::BoundedList;
 use super::committer::Committer;
@@ -217,9 +217,9 @@ impl DocumentBuilder {
                 config.list_http_addresses(role).iter().map(|address| json!({"url": address.format_url("")})).collect()
             };
             let mut document = Value::clone(&document);
-            document["servers"] = list_servers(xorcast_net::ServerRole::Coordinator);
+            document["servers"] = list_servers(xorcast_config::ServerRole::Coordinator);
             document["paths"][xorcast_api::PUBLICATIONS_PATH]["servers"] =
-                list_servers(xorcast_net::ServerRole::Origin);
+                list_servers(xorcast_config::ServerRole::Origin);
             document
         }
     }

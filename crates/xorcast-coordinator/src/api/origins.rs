@@ -5,8 +5,9 @@ use axum::http::HeaderMap;
 use axum::{Extension, Json};
 use xorcast_api::{OriginClip, OriginReport, Problem};
 use xorcast_control::{ReplicaInput, VenueState};
-use xorcast_net::{Claims, ClusterSurvey, has_same_protocol};
+use xorcast_net::{Claims, has_same_protocol};
 use xorcast_proto::ContentId;
+use xorcast_rollout::ClusterSurvey;
 
 use super::error::HttpError;
 use super::handler::{ContextState, JsonResult, query_state};

@@ -3,7 +3,9 @@
 use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
-use xorcast_net::{ClusterConfig, RadioReport, ServerId, ServerRole, TrustAnchors, verify_certificate};
+use xorcast_cluster::RadioReport;
+use xorcast_config::{ClusterConfig, ServerId, ServerRole, TrustAnchors};
+use xorcast_net::verify_certificate;
 
 use super::handler::ContextState;
 use crate::context::Context;

@@ -7,8 +7,9 @@ use axum::http::StatusCode;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use xorcast_api::{COPIES_PATH, ClipDetails, MIN_COPY_COUNT, RETENTION_PATH, SINGLE_COPY_HEADER};
 use xorcast_coding::{format_hash, hash_encoding};
+use xorcast_config::{Address, ServerRole};
 use xorcast_control::Command;
-use xorcast_net::{Address, Claims, Scope, ServerRole, Token, build_https_client};
+use xorcast_net::{Claims, Scope, Token, build_https_client};
 use xorcast_proto::{Manifest, Signed};
 
 use super::error::HttpError;

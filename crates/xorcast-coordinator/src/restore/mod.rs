@@ -10,8 +10,10 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use xorcast_archive::ArchiveStatus;
+use xorcast_cluster::CoordinatorSecrets;
+use xorcast_config::ClusterConfig;
 use xorcast_control::{Command, StoredConfig, VenueState};
-use xorcast_net::{ClusterConfig, CoordinatorSecrets, get_timestamp};
+use xorcast_net::get_timestamp;
 use xorcast_raft::{Application, ClusterIdentity, ReplayedLog, is_directory_unused, select_longest_archive};
 
 use self::sources::{ReplayedArchive, Sources, parse_stored_config, read_sources};

@@ -7,7 +7,8 @@ use futures_util::future::join_all;
 use tokio::sync::watch;
 use xorcast_api::ArchiveTransport;
 use xorcast_archive::{ArchiveStatus, Transport, fetch_log, fetch_status, read_log_file};
-use xorcast_net::{ClusterConfig, ClusterSampler};
+use xorcast_cluster::ClusterSampler;
+use xorcast_config::ClusterConfig;
 use xorcast_raft::ReplayedLog;
 
 use super::RestoreOptions;

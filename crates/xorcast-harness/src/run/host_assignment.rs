@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use xorcast_net::{ClusterConfig, ClusterSetup, validate_config};
+use xorcast_cluster::ClusterSetup;
+use xorcast_config::{ClusterConfig, validate_config};
 use xorcast_proto::{Timestamp, VenueParameters};
 use xorcast_workload::{EventKind, Workload};
 

@@ -12,7 +12,8 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream, UdpSocket};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
-use xorcast_net::{Address, ClusterConfig, MAX_DATAGRAM_BYTES, accept_connection, delay_stream};
+use xorcast_config::{Address, ClusterConfig};
+use xorcast_net::{MAX_DATAGRAM_BYTES, accept_connection, delay_stream};
 
 use super::link::{Link, lock_value};
 
@@ -232,6 +233,7 @@ async fn try_relay_datagrams(address: SocketAddr, server: SocketAddr, delay: Dur
 #[cfg(test)]
 mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use xorcast_net::AddressExt;
 
     use super::super::link::MAX_BURST;
     use super::*;

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use xorcast_net::ClusterConfig;
+use xorcast_config::ClusterConfig;
 use xorcast_proto::Scheme;
 use xorcast_workload::{
     FrameRecord, OrderRecord, OriginRecord, PhoneLabels, PlacementAckRecord, PlacementStateRecord, PlaybackRecord,

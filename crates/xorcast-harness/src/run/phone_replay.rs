@@ -8,7 +8,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
-use xorcast_net::{ClusterConfig, get_timestamp};
+use xorcast_config::ClusterConfig;
+use xorcast_net::{ConfigFile, get_timestamp};
 use xorcast_phone::console::{ClientEvent, Command, Event, RequestTag};
 use xorcast_proto::{Hash, Rendition, SourceBytes, Timestamp, to_bytes_per_second};
 use xorcast_workload::{

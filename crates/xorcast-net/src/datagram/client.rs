@@ -11,11 +11,12 @@ use std::time::Duration;
 
 use tokio::net::UdpSocket;
 use tokio::sync::Notify;
+use xorcast_config::Address;
 use xorcast_proto::cbor::{DecodeCbor, EncodeCbor};
 use xorcast_proto::{DatagramKey, Timestamp};
 
 use super::cipher::{Cipher, MAX_DATAGRAM_BYTES, Packet, Side};
-use crate::{Address, get_timestamp, sleep_until};
+use crate::{AddressExt, get_timestamp, sleep_until};
 
 /// The least time between two `Hello`s. It doubles while they are unanswered.
 const HELLO_INTERVALS: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(128);

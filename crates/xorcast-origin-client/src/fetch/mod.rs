@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use xorcast_net::{Address, ClusterConfig, ConfigError, ConnectError, Connector, Dialer, ServerRole, Token};
+use xorcast_config::{Address, ClusterConfig, ConfigError, ServerRole};
+use xorcast_net::{ConnectError, Connector, Dialer, Token};
 use xorcast_proto::timing::{ORIGIN_IDLE_TIMEOUT, ORIGIN_KEEPALIVE_INTERVAL};
 use xorcast_proto::{OriginRequest, OriginResponse};
 

@@ -7,6 +7,7 @@ use axum::Router;
 use axum::http::{HeaderMap, StatusCode, Uri, header};
 use xorcast_api::Phase;
 use xorcast_coding::format_hash;
+use xorcast_config::{Address, ClusterConfig, ServerRole};
 use xorcast_net::*;
 use xorcast_origin_client::FillClient;
 use xorcast_origin_client::fill_objects::*;

@@ -4,7 +4,8 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use tokio::time::error::Elapsed;
-use xorcast_net::{Connector, Scope, ServerRole};
+use xorcast_config::ServerRole;
+use xorcast_net::{Connector, Scope};
 use xorcast_origin_client::FillError;
 use xorcast_origin_client::protocol::MAX_RESPONSE_BYTES;
 

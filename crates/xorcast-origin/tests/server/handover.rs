@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::net::TcpListener;
 use tokio::time::{sleep, timeout};
-use xorcast_net::Address;
+use xorcast_config::Address;
 
 use crate::cluster::*;
 

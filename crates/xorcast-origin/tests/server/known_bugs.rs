@@ -2,7 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use xorcast_net::{Connector, Scope, ServerRole};
+use xorcast_config::ServerRole;
+use xorcast_net::{Connector, Scope};
 use xorcast_origin_client::protocol::MAX_RESPONSE_BYTES;
 use xorcast_proto::{OriginResponse, PieceIndex};
 

@@ -65,11 +65,11 @@ async fn origin_that_reaches_no_replica_gets_revocations_from_another() {
     let mut cluster = Cluster::start(2).await;
     cluster.stop_origin(1).await;
     let mut options = cluster.build_options(1);
-    let unused_addresses = xorcast_net::Topology::allocate_loopback(3, 1, 1).unwrap();
+    let unused_addresses = xorcast_cluster::Topology::allocate_loopback(3, 1, 1).unwrap();
     options.config.coordinators = unused_addresses.coordinators;
     let _origin = xorcast_origin::OriginServer::start(options).unwrap();
     let (config, token) = (&cluster.setup.config, cluster.setup.issue_token(Scope::Viewer));
-    let client = xorcast_net::build_https_client(config, xorcast_net::ServerRole::Origin, Some(&token)).unwrap();
+    let client = xorcast_net::build_https_client(config, xorcast_config::ServerRole::Origin, Some(&token)).unwrap();
     let get_status = async || client.get(cluster.format_url(1, "/metrics")).send().await.unwrap().status();
     assert_eq!(get_status().await, 200);
     for policy in cluster.state.lock().unwrap().policies.iter_mut().flatten() {

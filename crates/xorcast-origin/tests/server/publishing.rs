@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use futures_util::stream::{self, StreamExt};
 use xorcast_coding::hash_bytes;
-use xorcast_net::Scope;
+use xorcast_net::{AddressExt, Scope};
 use xorcast_origin_client::protocol::format_clip_path;
 
 use crate::cluster::*;

@@ -142,7 +142,7 @@ impl Interpreter<'_> {
                 _ if is_continuation => Ok(()),
                 0..=MAX_LINE_BYTES if line.trim_ascii().is_empty() => Ok(()),
                 0..=MAX_LINE_BYTES => serde_json::from_slice(&line)
-                    .map_err(|error| format!("invalid command: {}", xorcast_net::redact_secrets(&error.to_string())))
+                    .map_err(|error| format!("invalid command: {}", xorcast_config::redact_secrets(&error.to_string())))
                     .and_then(|command| self.execute_command(command)),
                 _ => Err(format!("a command line exceeds the limit of {MAX_LINE_BYTES} bytes")),
             };

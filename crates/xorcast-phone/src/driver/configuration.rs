@@ -3,7 +3,8 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use xorcast_net::{ClusterConfig, ConfigError, Connector, Dialer, ProxySettings, ServerRole, Token, replace_file};
+use xorcast_config::{ClusterConfig, ConfigError, ServerRole};
+use xorcast_net::{ConfigFile, Connector, Dialer, ProxySettings, Token, replace_file};
 use xorcast_proto::{ConfigUpdate, Timestamp};
 
 use super::Driver;
@@ -189,8 +190,9 @@ impl Driver {
 mod tests {
     use std::time::Duration;
 
+    use xorcast_cluster::{ClusterSetup, Topology};
     use xorcast_coding::SigningKey;
-    use xorcast_net::{Claims, ClusterSetup, Scope, Topology};
+    use xorcast_net::{Claims, Scope};
     use xorcast_proto::{PhoneId, VenueParameters};
 
     use super::*;

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use xorcast_net::{Address, Backoff, ConnectError, DatagramClient, MessageReader, ReceiveError, get_timestamp};
+use xorcast_config::Address;
+use xorcast_net::{Backoff, ConnectError, DatagramClient, MessageReader, ReceiveError, get_timestamp};
 use xorcast_origin_client::{FetchClient, FetchEvent};
 use xorcast_phone_core::OriginIndex;
 use xorcast_phone_core::placement::Placement;

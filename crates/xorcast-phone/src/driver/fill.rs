@@ -52,7 +52,7 @@ pub(super) struct CacheWriter {
 
 impl Driver {
     /// The client leaves the link to the accepted requests.
-    pub(super) fn create_fill_client(self: &Arc<Self>) -> Result<FillClient, xorcast_net::ConfigError> {
+    pub(super) fn create_fill_client(self: &Arc<Self>) -> Result<FillClient, xorcast_config::ConfigError> {
         let credentials = self.get_credentials();
         let client = FillClient::new(&credentials.cluster, &credentials.token)?;
         Ok(client.with_dialer(self.dialer.clone()).with_pause_condition(self.build_downlink_condition()))
@@ -278,7 +278,8 @@ async fn read_chunk(received: ReceivedPieces, chunk: &[ChunkPart], piece_bytes: 
 
 #[cfg(test)]
 mod tests {
-    use xorcast_net::{ClusterSetup, Scope, Topology};
+    use xorcast_cluster::{ClusterSetup, Topology};
+    use xorcast_net::Scope;
     use xorcast_phone_core::placement::{Placement, PlacementOutput};
     use xorcast_proto::*;
     use xorcast_radio::RadioEvent;

@@ -119,7 +119,8 @@ impl Driver {
 mod tests {
     use std::time::Duration;
 
-    use xorcast_net::{ClusterSetup, Scope, Topology};
+    use xorcast_cluster::{ClusterSetup, Topology};
+    use xorcast_net::Scope;
     use xorcast_phone_core::{Output, PieceRead};
     use xorcast_proto::{
         AssignmentEntry, CellId, ContentId, CoordinatorMessage, FrameHeader, Layout, Order, ReplicaIndex, RoundTag,

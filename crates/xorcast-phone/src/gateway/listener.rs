@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
-use xorcast_net::Address;
+use xorcast_config::Address;
+use xorcast_net::AddressExt;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 

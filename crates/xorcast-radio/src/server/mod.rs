@@ -17,9 +17,9 @@ use rustc_hash::FxHashMap;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use xorcast_net::{
-    AcceptPolicy, Acceptor, ClusterConfig, RadioReport, RadioSecrets, RecordLog, RevocationList, accept_client,
-};
+use xorcast_cluster::{RadioReport, RadioSecrets, RevocationList};
+use xorcast_config::ClusterConfig;
+use xorcast_net::{AcceptPolicy, Acceptor, AddressExt, RecordLog, accept_client};
 use xorcast_proto::{CellId, PhoneId};
 
 use self::cell::{Cell, Logs};

@@ -3,6 +3,8 @@ use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::oneshot;
+use xorcast_cluster::{ClusterSetup, Topology, reserve_loopback_address};
+use xorcast_config::{Address, RadioConfig};
 use xorcast_net::*;
 use xorcast_proto::{CellId, PhoneId, VenueParameters};
 use xorcast_radio::*;

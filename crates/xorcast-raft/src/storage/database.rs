@@ -9,7 +9,7 @@ use redb::{ReadableTable, Table, TableDefinition};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xorcast_archive::{decode_record, encode_record};
-use xorcast_net::ClusterConfig;
+use xorcast_config::ClusterConfig;
 use xorcast_proto::Hash;
 use xorcast_proto::wire::{decode_message, encode_message};
 

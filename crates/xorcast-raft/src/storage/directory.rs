@@ -5,6 +5,8 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
+use tempfile::{NamedTempFile, TempPath};
+use xorcast_net::replace_file_with;
 
 use super::format::describe_error;
 
@@ -43,12 +45,9 @@ impl FileStore for Directory {
         let (path, temporary_path) = (self.get_path(name), get_partial_path(&self.get_path(name)));
         let replace = || {
             fs::create_dir_all(&self.0)?;
-            let mut file = File::create(&temporary_path)?;
-            (parts.iter().try_for_each(|part| file.write_all(part)))
-                .and_then(|()| file.sync_all())
-                .inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
-            fs::rename(&temporary_path, &path)?;
-            File::open(&self.0)?.sync_all()
+            let temporary_file =
+                NamedTempFile::from_parts(File::create(&temporary_path)?, TempPath::try_from_path(&temporary_path)?);
+            replace_file_with(temporary_file, &path, |mut file| parts.iter().try_for_each(|part| file.write_all(part)))
         };
         replace().map_err(describe_error("write", &path))
     }

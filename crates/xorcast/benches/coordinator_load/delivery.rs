@@ -8,8 +8,10 @@ use anyhow::Result;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
+use xorcast_cluster::ClusterSetup;
+use xorcast_config::ServerRole;
 use xorcast_harness::{LocalCluster, NodeId, ProcessKind};
-use xorcast_net::{ClusterSetup, Scope, ServerRole, build_https_client};
+use xorcast_net::{Scope, build_https_client};
 use xorcast_proto::{CellId, PhoneId, ReplicaIndex};
 
 use crate::PHONES_PER_CELL;

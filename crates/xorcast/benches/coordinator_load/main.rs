@@ -16,8 +16,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use scripted_phone::{ScriptedPhone, list_holdings, publish_catalog};
 use tokio::task::JoinSet;
+use xorcast_cluster::ClusterSetup;
 use xorcast_harness::{ClusterOptions, LocalCluster, NodeId, ProcessKind};
-use xorcast_net::ClusterSetup;
 use xorcast_proto::{CellId, PhoneId, VenueParameters};
 
 const CLIP_COUNT: usize = 600;

@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use xorcast_api::ApiError;
-use xorcast_net::{Address, AdvertisedAddress, AdvertisedAddresses, BaseUrl, ClusterConfig, replace_file};
+use xorcast_config::{Address, AdvertisedAddress, AdvertisedAddresses, BaseUrl, ClusterConfig};
+use xorcast_net::{AddressExt, ConfigFile, replace_file};
 
 use crate::api_command::{ApiArguments, block_on};
 use crate::config_change::{ConfigChange, lock_directory, save_public_files};
@@ -238,7 +239,7 @@ fn add_replicas(config: &mut ClusterConfig, hosts: &[String], first_port: Option
         let first_port = first_port.transpose().context("the ports from --first-port exceed 65535")?;
         move_server(config, Role::Replica, config.coordinators.len() - 1, host, first_port)?;
     }
-    Ok(xorcast_net::validate_config(config)?)
+    Ok(xorcast_config::validate_config(config)?)
 }
 
 /// The cluster would wait for a misspelled host, and could then commit no correction.

@@ -2,8 +2,10 @@
 
 use std::path::PathBuf;
 
+use xorcast_cluster::{CoordinatorSecrets, SecretFile};
+use xorcast_config::{CONFIG_FILE, ClusterConfig};
 use xorcast_coordinator::{Coordinator, CoordinatorOptions};
-use xorcast_net::{CONFIG_FILE, ClusterConfig, CoordinatorSecrets, SecretFile, wait_for_shutdown_signal};
+use xorcast_net::{ConfigFile, wait_for_shutdown_signal};
 use xorcast_proto::ReplicaIndex;
 
 use crate::api_command::block_on;

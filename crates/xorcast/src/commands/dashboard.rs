@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use serde_json::json;
 use xorcast_api::{ApiClient, DashboardProxy};
-use xorcast_net::{ClusterConfig, Token};
+use xorcast_config::ClusterConfig;
+use xorcast_net::Token;
 
 use crate::api_command::{ApiArguments, block_on};
 
@@ -43,7 +44,7 @@ async fn follow_credentials(
     let mut config = loaded.0.clone();
     loop {
         config = tokio::select! {
-            moved = config.wait_for_replica_move() => (*moved).clone(),
+            moved = xorcast_cluster::wait_for_replica_move(&config) => (*moved).clone(),
             () = reload_credentials(api, &mut loaded) => {
                 if loaded.0.is_superseded_by(&config) { config.clone() } else { loaded.0.clone() }
             }

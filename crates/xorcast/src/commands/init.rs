@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::Context;
-use xorcast_net::{Address, ClusterSetup, RadioConfig, Topology, validate_config};
+use xorcast_cluster::{ClusterSetup, Topology};
+use xorcast_config::{Address, RadioConfig, validate_config};
 use xorcast_proto::{Geometry, VenueParameters};
 
 /// With the largest pieces, a clip of this size has the most pieces that the code allows.

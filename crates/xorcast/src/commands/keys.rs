@@ -4,7 +4,8 @@ use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
 use xorcast_api::{ApiError, TokenRenewal};
-use xorcast_net::{ClusterConfig, ClusterSetup, CoordinatorSecrets, SecretFile, find_untrusted_server};
+use xorcast_cluster::{ClusterSetup, CoordinatorSecrets, SecretFile, find_untrusted_server};
+use xorcast_config::ClusterConfig;
 use xorcast_proto::ContentId;
 
 use crate::api_command::{ApiArguments, block_on};

@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use xorcast_net::{CONFIG_FILE, OriginSecrets, SecretFile, ServerRole};
+use xorcast_cluster::{OriginSecrets, SecretFile};
+use xorcast_config::{CONFIG_FILE, ServerRole};
 use xorcast_origin::{DEFAULT_RETENTION, OriginOptions, OriginServer};
 
 use crate::server_command::Server;

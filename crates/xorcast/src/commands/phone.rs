@@ -10,7 +10,8 @@ use anyhow::Context;
 use tokio::net::unix::pipe;
 use tokio::runtime::Builder;
 use tokio::sync::mpsc;
-use xorcast_net::{CONFIG_FILE, wait_for_shutdown_signal};
+use xorcast_config::CONFIG_FILE;
+use xorcast_net::{ConfigFile, wait_for_shutdown_signal};
 use xorcast_phone::console::{Console, TOKEN_VARIABLE};
 use xorcast_phone::{CellId, ClusterConfig, Phone, PhoneOptions, RadioBackEnd, Token};
 

@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 
 use tokio::runtime::{Builder, Runtime};
-use xorcast_net::{ClusterConfig, RadioSecrets, SecretFile, ServerRole};
+use xorcast_cluster::{RadioSecrets, SecretFile};
+use xorcast_config::{ClusterConfig, ServerRole};
 use xorcast_radio::{BusServer, BusServerOptions};
 
 use crate::server_command::Server;
@@ -15,7 +16,7 @@ const MAX_DEFAULT_THREADS: usize = 8;
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The cluster configuration.
-    #[arg(long, value_name = "FILE", default_value = xorcast_net::CONFIG_FILE)]
+    #[arg(long, value_name = "FILE", default_value = xorcast_config::CONFIG_FILE)]
     config: PathBuf,
     /// This server's index in the configuration's `radios`.
     #[arg(long, default_value_t = 0)]

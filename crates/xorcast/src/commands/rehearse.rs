@@ -6,8 +6,9 @@ use anyhow::ensure;
 use serde::Serialize;
 use tokio::task::JoinSet;
 use xorcast_api::{ApiClient, ApiError, RehearsalCounts, RehearsalPlan, RehearsalStatus};
+use xorcast_config::ClusterConfig;
 use xorcast_dashboard::format_share;
-use xorcast_net::{ClusterConfig, generate_random_bytes};
+use xorcast_net::generate_random_bytes;
 use xorcast_proto::ReplicaIndex;
 
 use crate::api_command::{ApiArguments, block_on, format_table};

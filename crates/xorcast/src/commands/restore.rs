@@ -3,8 +3,10 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
+use xorcast_cluster::{CoordinatorSecrets, SecretFile};
+use xorcast_config::{CONFIG_FILE, ClusterConfig};
 use xorcast_coordinator::{RestoreOptions, RestorePlan};
-use xorcast_net::{CONFIG_FILE, ClusterConfig, CoordinatorSecrets, SecretFile};
+use xorcast_net::ConfigFile;
 
 use crate::api_command::block_on;
 use crate::config_change::{back_up_config_file, save_public_files};

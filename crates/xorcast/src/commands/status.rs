@@ -6,8 +6,11 @@ use std::time::{Duration, Instant};
 use serde::Serialize;
 use tokio::task::JoinSet;
 use xorcast_api::{ApiClient, ApiError, Problem, Status};
-use xorcast_net::{ClusterConfig, ClusterSampler, ROLLOUT_POLL_INTERVAL, Token};
+use xorcast_cluster::ClusterSampler;
+use xorcast_config::ClusterConfig;
+use xorcast_net::Token;
 use xorcast_proto::{ReleaseVersion, ReplicaIndex};
+use xorcast_rollout::ROLLOUT_POLL_INTERVAL;
 
 use crate::api_command::{ApiArguments, block_on, format_table};
 use crate::wait_arguments::create_wait_reporter;

@@ -6,10 +6,9 @@ use std::time::{Duration, SystemTime};
 use anyhow::Context;
 use clap::ValueEnum;
 use xorcast_api::{IssuedToken, Revocation, StaffToken, TokenRequest, TokenScope};
-use xorcast_net::{
-    Claims, ClusterConfig, CoordinatorSecrets, INITIAL_TOKEN_LIFETIME, RECOVERY_TOKEN_LIFETIME, Scope, SecretFile,
-    Token,
-};
+use xorcast_cluster::{CoordinatorSecrets, INITIAL_TOKEN_LIFETIME, SecretFile};
+use xorcast_config::ClusterConfig;
+use xorcast_net::{Claims, ConfigFile, RECOVERY_TOKEN_LIFETIME, Scope, Token};
 use xorcast_proto::PhoneId;
 
 use crate::api_command::{ApiArguments, format_table};

@@ -7,8 +7,9 @@ use serde_json::json;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use xorcast_api::{Forecast, Phase, Publication};
+use xorcast_config::ServerRole;
 use xorcast_harness::{LocalCluster, NodeId};
-use xorcast_net::{Scope, ServerRole, build_https_client};
+use xorcast_net::{Scope, build_https_client};
 use xorcast_proto::CellId;
 use xorcast_workload::PartitionDirection;
 

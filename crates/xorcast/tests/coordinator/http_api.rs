@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use xorcast_api::{ApiError, ErrorBody, Forecast, Phase, Publication};
+use xorcast_config::ServerRole;
 use xorcast_harness::{LocalCluster, NodeId, wait_until};
-use xorcast_net::{Claims, HttpsListener, Scope, ServerRole, Token, build_https_client, serve_http};
+use xorcast_net::{AddressExt, Claims, HttpsListener, Scope, Token, build_https_client, serve_http};
 use xorcast_proto::{CellId, PhoneId};
 
 use crate::scripted_phone::{ScriptedPhone, create_publication};

@@ -8,8 +8,10 @@ use axum::http::header::RETRY_AFTER;
 use axum::response::IntoResponse;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
+use xorcast_cluster::reserve_loopback_address;
+use xorcast_config::{ClusterConfig, ServerRole};
 use xorcast_harness::LocalCluster;
-use xorcast_net::{ClusterConfig, HttpsListener, ServerRole, build_https_client, reserve_loopback_address, serve_http};
+use xorcast_net::{AddressExt, HttpsListener, build_https_client, serve_http};
 
 use crate::TIMEOUT;
 

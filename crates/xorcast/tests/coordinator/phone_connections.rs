@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tokio::time::timeout;
+use xorcast_cluster::ClusterSetup;
 use xorcast_coding::{digest_piece, digest_piece_list};
 use xorcast_harness::ClipContent;
-use xorcast_net::{Claims, ClusterSetup, ConnectError, Rejection, Scope, Token, TokenError};
+use xorcast_net::{Claims, ConnectError, Rejection, Scope, Token, TokenError};
 use xorcast_origin_client::FillClient;
 use xorcast_proto::{
     Assignment, AssignmentEntry, CellId, ContentId, CoordinatorMessage, PhoneId, PhoneMessage, PieceListRange,

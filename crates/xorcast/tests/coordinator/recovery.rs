@@ -11,9 +11,10 @@ use tokio::process::Command;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use xorcast_api::{ApiClient, ApiError};
+use xorcast_cluster::{ClusterSetup, reserve_loopback_address};
 use xorcast_coordinator::{Coordinator, CoordinatorOptions};
 use xorcast_harness::{LocalCluster, NodeId, ProcessKind, wait_until};
-use xorcast_net::{ClusterSetup, Scope, reserve_loopback_address};
+use xorcast_net::Scope;
 use xorcast_proto::{CellId, Holding, PhoneId, ReplicaIndex};
 use xorcast_workload::PartitionDirection;
 

@@ -5,8 +5,9 @@ use std::process::Output;
 use anyhow::Result;
 use tokio::process::Command;
 use xorcast_api::{ApiClient, Forecast, IDEMPOTENCY_KEY_HEADER, IssuedToken, Phase, TokenRequest, TokenScope};
+use xorcast_config::{ClusterConfig, ServerRole};
 use xorcast_harness::LocalCluster;
-use xorcast_net::{ClusterConfig, ConnectError, Rejection, Scope, ServerRole, Token, TokenError, build_https_client};
+use xorcast_net::{ConfigFile, ConnectError, Rejection, Scope, Token, TokenError, build_https_client};
 use xorcast_proto::{CellId, PhoneId};
 
 use crate::intercepting_proxy::InterceptingProxy;

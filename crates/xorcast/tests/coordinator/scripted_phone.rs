@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use xorcast_api::{Overrides, Publication};
+use xorcast_cluster::ClusterSetup;
+use xorcast_config::{ClusterConfig, ServerRole};
 use xorcast_harness::{LocalCluster, NodeId};
-use xorcast_net::{ClusterConfig, ClusterSetup, Connector, MessageReader, MessageWriter, Scope, ServerRole, Token};
+use xorcast_net::{Connector, MessageReader, MessageWriter, Scope, Token};
 use xorcast_proto::{
     Assignment, CellId, CoordinatorMessage, Holding, Manifest, PhoneId, PhoneMessage, count_code_pieces,
 };

@@ -7,8 +7,9 @@ use tokio::io::AsyncReadExt;
 use tokio::process::Command;
 use tokio::task::JoinSet;
 use xorcast_api::ApiClient;
+use xorcast_cluster::reserve_loopback_address;
 use xorcast_harness::{LocalCluster, NodeId, ProcessKind, wait_until};
-use xorcast_net::{Scope, accept_connection, delay_stream, reserve_loopback_address};
+use xorcast_net::{AddressExt, ConfigFile, Scope, accept_connection, delay_stream};
 use xorcast_proto::timing::COMMIT_TIMEOUT;
 
 use crate::intercepting_proxy::InterceptingProxy;

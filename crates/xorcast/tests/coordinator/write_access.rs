@@ -8,8 +8,10 @@ use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use xorcast_api::{ApiClient, Phase};
+use xorcast_cluster::ClusterSetup;
+use xorcast_config::{ClusterConfig, ServerRole};
 use xorcast_harness::NodeId;
-use xorcast_net::{Claims, ClusterConfig, ClusterSetup, Scope, ServerRole, Token, build_https_client};
+use xorcast_net::{Claims, Scope, Token, build_https_client};
 
 use crate::{CLIP_COUNT, TIMEOUT, start_cluster};
 

@@ -5,8 +5,10 @@ use std::time::Duration;
 use anyhow::Result;
 use serde_json::json;
 use xorcast_api::{LowRendition, Publication};
+use xorcast_cluster::ClusterSetup;
+use xorcast_config::ServerRole;
 use xorcast_harness::NodeId;
-use xorcast_net::{ClusterSetup, Scope, ServerRole, build_https_client};
+use xorcast_net::{Scope, build_https_client};
 use xorcast_proto::{Manifest, MediaType, Playback, Segment, Signed};
 
 use crate::scripted_phone::create_publication;

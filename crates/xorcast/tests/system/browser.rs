@@ -9,8 +9,9 @@ use rustix::process::{Pid, Signal, kill_process_group};
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
+use xorcast_cluster::reserve_loopback_address;
 use xorcast_harness::wait_until;
-use xorcast_net::{build_loopback_client, reserve_loopback_address};
+use xorcast_net::build_loopback_client;
 
 const TIMEOUT: Duration = Duration::from_secs(90);
 

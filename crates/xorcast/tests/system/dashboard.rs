@@ -7,8 +7,9 @@ use anyhow::{Context, Result};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 use xorcast_api::{DASHBOARD_PATH, Phase};
+use xorcast_config::ServerRole;
 use xorcast_harness::{ClipContent, ClusterOptions, LocalCluster, NodeId, PhoneOptions, PhoneProcess, ProcessKind};
-use xorcast_net::{Claims, Scope, ServerRole, Token, build_https_client, build_loopback_client};
+use xorcast_net::{Claims, Scope, Token, build_https_client, build_loopback_client};
 use xorcast_proto::{PhoneId, VenueParameters};
 
 use crate::browser::Browser;

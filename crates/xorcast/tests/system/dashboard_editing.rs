@@ -4,8 +4,9 @@ use anyhow::{Result, ensure};
 use reqwest::Method;
 use tokio::process::Command;
 use xorcast_api::{DASHBOARD_PATH, Phase};
+use xorcast_config::ServerRole;
 use xorcast_harness::{NodeId, ProcessKind};
-use xorcast_net::{Scope, ServerRole, build_https_client, build_loopback_client};
+use xorcast_net::{Scope, build_https_client, build_loopback_client};
 
 use crate::acquire_cluster_permit;
 use crate::browser::Browser;

@@ -8,8 +8,9 @@ use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tempfile::TempDir;
 use tokio::time::timeout;
+use xorcast_config::{Address, ServerRole};
 use xorcast_harness::{ClipContent, ClusterOptions, LocalCluster, PhoneOptions};
-use xorcast_net::{Address, Connector, Scope, ServerRole};
+use xorcast_net::{Connector, Scope};
 use xorcast_phone::console::ClientEvent;
 use xorcast_proto::{OriginRequest, PhoneId, VenueParameters};
 

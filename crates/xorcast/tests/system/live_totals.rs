@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use xorcast_api::DASHBOARD_PATH;
+use xorcast_config::ServerRole;
 use xorcast_harness::{LocalCluster, Run, RunOptions, wait_until};
-use xorcast_net::{Claims, Scope, ServerRole, Token, build_https_client};
+use xorcast_net::{Claims, Scope, Token, build_https_client};
 use xorcast_proto::{RefusalReason, RequestCounts};
 use xorcast_workload::{Event, EventKind, Outcome, RequestRecord, read_records};
 

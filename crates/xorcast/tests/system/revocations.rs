@@ -5,8 +5,9 @@ use std::time::Duration;
 use anyhow::Result;
 use tokio::time::timeout;
 use xorcast_api::{ApiClient, TokenRequest, TokenScope};
+use xorcast_config::ServerRole;
 use xorcast_harness::{ClusterOptions, LocalCluster, wait_until};
-use xorcast_net::{ConnectError, Connector, Rejection, Scope, ServerRole, Token, TokenError};
+use xorcast_net::{ConnectError, Connector, Rejection, Scope, Token, TokenError};
 use xorcast_proto::{PhoneId, VenueParameters};
 
 use crate::{XORCAST, acquire_cluster_permit};

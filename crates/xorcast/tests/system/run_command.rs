@@ -9,8 +9,9 @@ use std::time::{Duration, SystemTime};
 use rustix::process::{Pid, Signal};
 use tempfile::TempDir;
 use tokio::process::Command;
+use xorcast_cluster::{ClusterSetup, Topology, reserve_loopback_address};
+use xorcast_config::{ClusterConfig, RadioConfig};
 use xorcast_harness::{Run, RunOptions, wait_until};
-use xorcast_net::{ClusterConfig, ClusterSetup, RadioConfig, Topology, reserve_loopback_address};
 use xorcast_proto::VenueParameters;
 use xorcast_workload::{
     DEFAULT_SCALE, Event, EventKind, FrameRecord, GeneratorOptions, PlacementStateRecord, PlaybackRecord, Preset,

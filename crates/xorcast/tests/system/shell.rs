@@ -5,7 +5,9 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use xorcast_net::{CONFIG_FILE, ClusterConfig, Topology};
+use xorcast_cluster::Topology;
+use xorcast_config::{CONFIG_FILE, ClusterConfig};
+use xorcast_net::ConfigFile;
 
 /// Kills the shell's process group when the test closes the shell's standard input, or after a timeout in seconds.
 /// It is no child of the shell, whose `wait` can otherwise block on it after a process substitution.

@@ -7,9 +7,10 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use reqwest::Client;
 use tokio::time::MissedTickBehavior;
+use xorcast_config::{Address, ServerRole};
 use xorcast_control::CellStatistics;
 use xorcast_dashboard::{PhoneCounts, RequestCounts};
-use xorcast_net::{Address, Claims, Scope, ServerRole, Token, build_https_client};
+use xorcast_net::{Claims, Scope, Token, build_https_client};
 
 use crate::api::status::build_status;
 use crate::context::Context;

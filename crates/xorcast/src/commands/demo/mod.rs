@@ -60,7 +60,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         let dashboard =
             xorcast_api::DashboardProxy::start(run.cluster.operator.api.clone(), run.cluster.setup.config.clone(), 0)
                 .await?;
-        let token_path = xorcast_net::SecretFile::OperatorToken.get_path(&run.cluster.get_config_path());
+        let token_path = xorcast_cluster::SecretFile::OperatorToken.get_path(&run.cluster.get_config_path());
         println!(
             "Dashboard: {}\nTo edit there, sign in with the text of {}\n",
             dashboard.get_url(),

@@ -13,8 +13,9 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 use xorcast_api::Clip;
+use xorcast_cluster::SecretFile;
 use xorcast_harness::{ClipContent, ClusterOptions, LocalCluster, ProcessKind};
-use xorcast_net::{SecretFile, build_loopback_client};
+use xorcast_net::build_loopback_client;
 use xorcast_phone::{Phone, PhoneOptions, RadioBackEnd};
 use xorcast_proto::{PhoneId, VenueParameters};
 

@@ -112,7 +112,7 @@ async fn run_cluster_script(script: &str) -> String {
         config.list_http_addresses(role).iter().map(|address| address.format_url("")).collect::<Vec<_>>().join(" ")
     };
     let [replica_urls, origin_urls] =
-        [xorcast_net::ServerRole::Coordinator, xorcast_net::ServerRole::Origin].map(format_urls);
+        [xorcast_config::ServerRole::Coordinator, xorcast_config::ServerRole::Origin].map(format_urls);
     let variables = format!("replica_urls=({replica_urls}); origin_urls=({origin_urls})");
     run_script(directory.path(), &format!("{variables}\n{FUNCTIONS}\n{script}\n{STOP_JOBS}"))
 }

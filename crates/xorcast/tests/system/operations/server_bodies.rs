@@ -3,7 +3,7 @@
 
 use serde_json::from_str;
 use xorcast_api::{OriginClip, OriginPolicy, OriginReport, Phase};
-use xorcast_net::NodeReport;
+use xorcast_rollout::NodeReport;
 
 #[test]
 fn bodies_of_protocol_version_5_are_read() {

@@ -4,8 +4,9 @@ use std::process::Stdio;
 
 use tokio::io::{AsyncReadExt, copy, copy_bidirectional};
 use tokio::net::{TcpListener, TcpStream};
+use xorcast_cluster::reserve_loopback_address;
 use xorcast_harness::wait_until;
-use xorcast_net::reserve_loopback_address;
+use xorcast_net::ConfigFile;
 use xorcast_phone::Phone;
 use xorcast_phone::console::{Command, ConsoleClient, TOKEN_VARIABLE};
 

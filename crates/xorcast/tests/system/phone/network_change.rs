@@ -10,8 +10,9 @@ use std::time::Instant;
 use anyhow::ensure;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::process::{Child, ChildStdout, Command};
+use xorcast_config::{CONFIG_FILE, ClusterConfig};
 use xorcast_harness::wait_until;
-use xorcast_net::{CONFIG_FILE, ClusterConfig};
+use xorcast_net::ConfigFile;
 use xorcast_phone::console::Event;
 
 use super::*;

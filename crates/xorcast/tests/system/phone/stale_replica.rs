@@ -1,7 +1,7 @@
 //! A restarted phone takes neither its assignment nor its catalog from a replica that has missed writes.
 
+use xorcast_cluster::reserve_loopback_address;
 use xorcast_harness::wait_until;
-use xorcast_net::reserve_loopback_address;
 use xorcast_phone::Phone;
 use xorcast_workload::PartitionDirection;
 

@@ -234,7 +234,7 @@ async fn expired_renewal_does_not_replace_a_valid_token() -> Result<()> {
     let _permit = acquire_cluster_permit().await;
     let cluster = start_cluster(1).await?;
     let mut options = cluster.build_app_options(PHONE, 0);
-    let mut next = xorcast_net::ClusterSetup::generate_successor(&options.cluster)?;
+    let mut next = xorcast_cluster::ClusterSetup::generate_successor(&options.cluster)?;
     next.config.revision += 1;
     cluster.operator.api.set_config(next.config.to_toml()).await?;
     options.cluster = next.config;

@@ -1,6 +1,7 @@
 //! The bytes that were checked are the bytes that are committed, and damage is an error.
 
 use xorcast_editor::select_new_clips;
+use xorcast_net::AddressExt;
 
 use super::*;
 

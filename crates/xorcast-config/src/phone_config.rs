@@ -2,22 +2,14 @@
 //!
 //! A later release may add keys, schemes and forms of advertised addresses, and widen the range of any key that phones do not use.
 
-use std::path::Path;
-
 use serde::de::value::{MapDeserializer, SeqDeserializer};
 use serde::de::{Deserializer, IntoDeserializer, Visitor};
 use toml::Value;
 use xorcast_proto::{Scheme, VenueParameters};
 
-use crate::config::{parse_file, parse_toml};
-use crate::{AdvertisedAddress, ClusterConfig, ConfigError, redact_secrets, validate_config};
+use crate::{AdvertisedAddress, ClusterConfig, ConfigError, parse_toml, redact_secrets, validate_config};
 
 impl ClusterConfig {
-    /// Like [`Self::load`], with [`Self::parse_for_phone`].
-    pub fn load_for_phone(path: &Path) -> Result<Self, ConfigError> {
-        parse_file(path, Self::parse_for_phone)
-    }
-
     /// Like [`Self::parse`], but also accepts the configuration of a later release.
     pub fn parse_for_phone(text: &str) -> Result<Self, ConfigError> {
         let mut table: toml::Table = parse_toml(text, |_| Ok(()))?;
@@ -128,11 +120,11 @@ impl IntoDeserializer<'_, toml::de::Error> for KnownKeys {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::rollout::tests::generate_config;
+    use crate::create_example_config;
 
     #[test]
     fn only_a_phone_skips_unknown_keys_tables_and_schemes() {
-        let config = ClusterConfig { replicas_per_phone: Some(2), ..generate_config(3, 2) };
+        let config = ClusterConfig { replicas_per_phone: Some(2), ..create_example_config(3, 2) };
         let extend_table =
             |line: &str| format!("{line}\n{}", if line.starts_with('[') { "later = [1, 2]\n" } else { "" });
         let text: String = config.to_toml().replace("\"coded\"", "\"later\"").lines().map(extend_table).collect();
@@ -143,7 +135,7 @@ mod tests {
 
     #[test]
     fn phone_validates_only_the_keys_that_it_uses() {
-        let text = generate_config(3, 2).to_toml();
+        let text = create_example_config(3, 2).to_toml();
         let parse_edited = |old, new| ClusterConfig::parse_for_phone(&text.replace(old, new));
         assert!(parse_edited("phones_per_cell = 1000", "phones_per_cell = 1000000").is_ok());
         for invalid_line in ["deadline_s = -1", "deadline_s = true"] {

@@ -3,10 +3,10 @@
 use std::fmt;
 use std::str::FromStr;
 
-use rustls::pki_types::ServerName;
+use rustls_pki_types::ServerName;
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, ClusterConfig, InvalidSetting, check_setting};
+use crate::{Address, InvalidSetting, check_setting};
 
 /// Limit on both lists together. Each unreachable address delays a connection.
 const MAX_ADVERTISED_COUNT: usize = 8;
@@ -70,7 +70,7 @@ impl AdvertisedAddress {
     }
 
     /// Returns the TLS server name, whose first label names `listener`.
-    pub(crate) fn get_server_name(&self, listener: PhoneListener) -> ServerName<'static> {
+    pub fn get_server_name(&self, listener: PhoneListener) -> ServerName<'static> {
         let build_name = |domain: &str| ServerName::try_from(format!("{listener}.{domain}")).ok();
         let name = match self {
             Self::Shared(address) | Self::Wildcard(address) => build_name(&address.host),
@@ -131,7 +131,7 @@ pub enum PhoneListener {
 
 impl PhoneListener {
     /// Returns the listener that the first label of `server_name` names.
-    pub(crate) fn from_server_name(server_name: &str) -> Option<Self> {
+    pub fn from_server_name(server_name: &str) -> Option<Self> {
         let label = server_name.split('.').next()?;
         let index = label.split_once('-')?.1.parse().ok()?;
         let listeners = [Self::Replica(index), Self::Fetch(index), Self::Fill(index), Self::Radio(index)];
@@ -147,17 +147,6 @@ impl fmt::Display for PhoneListener {
             Self::Fill(index) => write!(formatter, "fill-{index}"),
             Self::Radio(index) => write!(formatter, "radio-{index}"),
         }
-    }
-}
-
-impl ClusterConfig {
-    /// Lists each listener with its own address.
-    pub fn list_phone_listeners(&self) -> impl Iterator<Item = (PhoneListener, &Address)> {
-        let replicas = (0..).map(PhoneListener::Replica).zip(self.coordinators.iter().map(|node| &node.phone_address));
-        let fetches = (0..).map(PhoneListener::Fetch).zip(self.origins.iter().map(|node| &node.fetch_address));
-        let fills = (0..).map(PhoneListener::Fill).zip(self.origins.iter().map(|node| &node.http_address));
-        let radios = (0..).map(PhoneListener::Radio).zip(self.radios.iter().map(|node| &node.address));
-        replicas.chain(fetches).chain(fills).chain(radios)
     }
 }
 

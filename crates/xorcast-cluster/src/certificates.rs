@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use rcgen::{BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair};
-
-use crate::{Address, ConfigError, CoordinatorConfig, OriginConfig, ServerRole, TlsIdentity};
+use xorcast_config::{Address, ConfigError, CoordinatorConfig, OriginConfig, ServerRole};
+use xorcast_net::TlsIdentity;
 
 /// ring has assembly code for P-256 but not for rcgen's default, P-384. Browsers do not accept Ed25519.
 fn generate_tls_key() -> Result<KeyPair, rcgen::Error> {
@@ -41,7 +41,7 @@ pub fn issue_certificates(
             generate_identity(&issuer, ServerRole::Radio, std::iter::empty())?,
         ])
     };
-    issue_all().map_err(|error: rcgen::Error| ConfigError::from_tls(crate::redact_secrets(&error.to_string())))
+    issue_all().map_err(|error: rcgen::Error| ConfigError::from_tls(xorcast_config::redact_secrets(&error.to_string())))
 }
 
 /// The certificate also names the hosts of `addresses`, for browsers and curl.
@@ -61,4 +61,20 @@ fn generate_identity<'a>(
     }
     let key = generate_tls_key()?;
     Ok(TlsIdentity { certificate: parameters.signed_by(&key, authority)?.pem(), private_key: key.serialize_pem() })
+}
+
+#[cfg(test)]
+mod tests {
+    use xorcast_config::{ClusterConfig, create_example_config, validate_config};
+
+    use super::*;
+
+    #[test]
+    fn cdn_authority_must_be_certificates_without_a_private_key() {
+        let (config, identity) = (create_example_config(3, 2), generate_authority().unwrap());
+        let is_valid =
+            |pem: String| validate_config(&ClusterConfig { fill_ca_certificate: Some(pem), ..config.clone() }).is_ok();
+        assert!(is_valid(identity.certificate.replace('\n', "\r\n")));
+        assert!(!is_valid(identity.certificate + &identity.private_key) && !is_valid("text".to_owned()));
+    }
 }

@@ -2,10 +2,9 @@
 
 use std::fs;
 
-use xorcast_net::{
-    ClusterConfig, ClusterSetup, CoordinatorSecrets, OriginSecrets, RadioSecrets, SecretFile, TlsIdentity, Topology,
-    build_server_tls,
-};
+use xorcast_cluster::{ClusterSetup, CoordinatorSecrets, OriginSecrets, RadioSecrets, SecretFile, Topology};
+use xorcast_config::ClusterConfig;
+use xorcast_net::{ConfigFile, TlsIdentity, build_server_tls};
 use xorcast_proto::VenueParameters;
 
 const FRAGMENT_BYTES: usize = 20;

@@ -3,12 +3,12 @@
 use std::fmt;
 use std::str::FromStr;
 
-use hyper::Uri;
-use rustls::{ClientConfig, RootCertStore};
+use http::Uri;
+use rustls_pki_types::CertificateDer;
+use rustls_pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
 
-use crate::tls::{create_provider, parse_root_store};
-use crate::{Address, ClusterConfig, ConfigError, InvalidSetting, check_setting};
+use crate::{Address, InvalidSetting, check_setting};
 
 /// `https://HOST[:PORT][/PATH]`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,24 +62,13 @@ impl From<BaseUrl> for String {
     }
 }
 
-impl ClusterConfig {
-    /// Returns a client configuration that verifies the CDN's host name, under `fill_ca_certificate` or else the public authorities.
-    pub fn build_cdn_tls(&self) -> Result<ClientConfig, ConfigError> {
-        let roots = match &self.fill_ca_certificate {
-            Some(pem) => parse_root_store(pem)?,
-            None => RootCertStore::from_iter(webpki_roots::TLS_SERVER_ROOTS.iter().cloned()).into(),
-        };
-        let builder = ClientConfig::builder_with_provider(create_provider()).with_safe_default_protocol_versions();
-        Ok(builder.map_err(ConfigError::from_tls)?.with_root_certificates(roots).with_no_client_auth())
-    }
-
-    pub(crate) fn validate_cdn(&self) -> Result<(), InvalidSetting> {
-        let Some(pem) = &self.fill_ca_certificate else { return Ok(()) };
-        // The configuration is public.
-        check_setting(!pem.contains("PRIVATE KEY"), "fill_ca_certificate", "a private key", "only certificates")?;
-        let is_valid = parse_root_store(pem).is_ok_and(|roots| !roots.is_empty());
-        check_setting(is_valid, "fill_ca_certificate", "text without a valid certificate", "certificates in PEM")
-    }
+pub(crate) fn validate_cdn_authority(pem: &str) -> Result<(), InvalidSetting> {
+    // The configuration is public.
+    check_setting(!pem.contains("PRIVATE KEY"), "fill_ca_certificate", "a private key", "only certificates")?;
+    let mut certificates = CertificateDer::pem_slice_iter(pem.as_bytes()).peekable();
+    let is_valid = certificates.peek().is_some()
+        && certificates.all(|result| result.is_ok_and(|der| webpki::anchor_from_trusted_cert(&der).is_ok()));
+    check_setting(is_valid, "fill_ca_certificate", "text without a valid certificate", "certificates in PEM")
 }
 
 #[cfg(test)]
@@ -100,15 +89,5 @@ mod tests {
         {
             assert!(text.parse::<BaseUrl>().is_err(), "{text}");
         }
-    }
-
-    #[test]
-    fn authority_must_be_certificates_without_a_private_key() {
-        let (config, identity) =
-            (crate::rollout::tests::generate_config(3, 2), crate::certificates::generate_authority().unwrap());
-        let is_valid =
-            |pem: String| ClusterConfig { fill_ca_certificate: Some(pem), ..config.clone() }.validate_cdn().is_ok();
-        assert!(is_valid(identity.certificate.replace('\n', "\r\n")));
-        assert!(!is_valid(identity.certificate + &identity.private_key) && !is_valid("text".to_owned()));
     }
 }

@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::task::JoinSet;
+use xorcast_config::{ClusterConfig, ConfigError, ServerRole};
+use xorcast_net::{Claims, TokenError, build_https_client};
 
-use crate::{Claims, ClusterConfig, ConfigError, RadioReport, ServerRole, TokenError, build_https_client};
+use crate::radio_report::POLL_INTERVAL;
+use crate::{RadioReport, wait_for_replica_move};
 
 /// The path at which a replica lists the revoked IDs. It needs no token, because an ID alone grants nothing.
 pub const REVOCATIONS_PATH: &str = "/v1/revocations";
 
-pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The union of what every replica has answered. Dropping it ends the polling.
@@ -57,7 +59,7 @@ async fn follow_replicas(
             .map(|address| address.format_url(REVOCATIONS_PATH));
         let _tasks =
             JoinSet::from_iter(urls.map(|url| poll_replica(client.clone(), url, query.clone(), revoked_ids.clone())));
-        config = config.wait_for_replica_move().await;
+        config = wait_for_replica_move(&config).await;
     }
 }
 

@@ -8,61 +8,10 @@ use std::sync::Arc;
 
 use futures_util::future::join_all;
 use tokio_rustls::TlsConnector;
+use xorcast_config::{Address, ClusterConfig, ConfigError, ServerId, ServerRole, TrustAnchors};
+use xorcast_net::{AddressExt, HANDSHAKE_TIMEOUT, build_client_tls};
 
-use crate::{
-    Address, ClusterConfig, ClusterSetup, ConfigError, HANDSHAKE_TIMEOUT, ServerId, ServerRole, Topology, TrustAnchors,
-    build_client_tls,
-};
-
-const PEM_END: &str = "-----END CERTIFICATE-----";
-
-impl TrustAnchors {
-    pub fn is_rotating(&self) -> bool {
-        *self != self.without_previous_keys()
-    }
-
-    pub fn without_previous_keys(&self) -> Self {
-        let ca_certificate = match self.ca_certificate.split_once(PEM_END) {
-            Some((first, others)) if others.contains(PEM_END) => format!("{first}{PEM_END}\n"),
-            _ => self.ca_certificate.clone(),
-        };
-        Self {
-            cluster_id: self.cluster_id.clone(),
-            origin_key: self.origin_key.without_previous_key(),
-            coordinator_key: self.coordinator_key.without_previous_key(),
-            retired_coordinator_keys: [
-                &self.retired_coordinator_keys[..],
-                self.coordinator_key.get_previous_key().as_slice(),
-            ]
-            .concat(),
-            token_key: self.token_key.without_previous_key(),
-            ca_certificate,
-        }
-    }
-
-    /// Returns the anchors from before the rotation, or `None` if none is in progress.
-    fn get_previous_generation(&self) -> Option<Self> {
-        Some(Self {
-            origin_key: self.origin_key.get_previous_key()?,
-            coordinator_key: self.coordinator_key.get_previous_key()?,
-            token_key: self.token_key.get_previous_key()?,
-            ca_certificate: self.ca_certificate.split_once(PEM_END)?.1.trim_start().to_owned(),
-            ..self.clone()
-        })
-    }
-
-    /// Returns the anchors on which a new rotation builds: those from before the present one, if any.
-    fn get_rotation_base(&self) -> Self {
-        self.get_previous_generation().unwrap_or_else(|| self.clone())
-    }
-
-    /// Returns whether `next` adds a generation to these anchors, or replaces the one that a rotation has added.
-    pub fn can_rotate_to(&self, next: &Self) -> bool {
-        let base = self.get_rotation_base();
-        let (cluster_id, ca_certificate) = (next.cluster_id.clone(), base.ca_certificate.trim_start().to_owned());
-        next.get_previous_generation() == Some(Self { cluster_id, ca_certificate, ..base })
-    }
-}
+use crate::{ClusterSetup, Topology};
 
 impl ClusterSetup {
     /// Generates a new authority and new keys for the cluster of `config`. The result also trusts the present ones,

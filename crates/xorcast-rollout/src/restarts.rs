@@ -5,9 +5,10 @@
 
 use std::time::Duration;
 
+use xorcast_config::{ClusterConfig, ServerId, ServerRole};
 use xorcast_proto::timing::ORIGIN_TIMEOUT;
 
-use crate::{ClusterConfig, ClusterSampler, ClusterSurvey, ConfigError, NodeReport, ServerId, ServerRole};
+use crate::{ClusterSurvey, NodeReport};
 
 /// The interval at which whoever waits for a rollout samples the servers.
 pub const ROLLOUT_POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -191,53 +192,31 @@ fn is_reconnecting(report: &NodeReport) -> bool {
     report.timestamp - report.started_at < RECONNECTION_DELAY
 }
 
-/// Waits until `server` can restart with `target`. A radio does so at once.
-pub async fn wait_for_restart_turn(server: ServerId, target: &ClusterConfig) -> Result<(), ConfigError> {
-    if server.role == ServerRole::Radio {
-        return Ok(());
-    }
-    let (sampler, mut last_dependency) = (ClusterSampler::new(target)?, None);
-    loop {
-        let survey = sampler.fetch_survey().await;
-        let Some(dependency) = survey.find_restart_dependency(server, target) else {
-            return Ok(());
-        };
-        if last_dependency.replace(dependency) != Some(dependency) {
-            tracing::info!(revision = target.revision, "the restart is waiting for {dependency}");
-        }
-        tokio::time::sleep(ROLLOUT_POLL_INTERVAL).await;
-    }
-}
-
 #[cfg(test)]
 pub(crate) mod tests {
     use std::sync::Arc;
 
-    use xorcast_proto::{Timestamp, VenueParameters};
+    use xorcast_config::create_example_config;
+    use xorcast_proto::Timestamp;
 
     use super::*;
-    use crate::{ClusterSetup, NodeSample, SampleError, Survey, Topology};
+    use crate::{NodeSample, SampleError, Survey};
 
     const fn create_id(role: ServerRole, index: usize) -> ServerId {
         ServerId { role, index }
     }
 
+    const NOW: Timestamp = Timestamp(1_800_000_000_000_000);
     pub const ORIGINS: [ServerId; 2] = [create_id(ServerRole::Origin, 0), create_id(ServerRole::Origin, 1)];
     pub const REPLICAS: [ServerId; 2] = [create_id(ServerRole::Coordinator, 0), create_id(ServerRole::Coordinator, 1)];
-
-    pub fn generate_config(replica_count: usize, origin_count: usize) -> ClusterConfig {
-        let venue = VenueParameters { bus_turnaround_us: 100.0, ..VenueParameters::reference(1) };
-        let topology = Topology::allocate_loopback(replica_count, origin_count, venue.cell_count).unwrap();
-        ClusterConfig { revision: 1, ..ClusterSetup::generate(venue, topology).unwrap().config }
-    }
 
     /// `states` has a word for the origins and one for the replicas. A server has the new (`N`) or the old (`O`)
     /// revision, in lowercase if it is not ready; has just restarted (`R`); or is down (`-`). A last word pauses admission.
     pub fn create_survey(states: &str) -> (ClusterConfig, ClusterSurvey) {
         let words: Vec<_> = states.split(' ').collect();
-        let config = generate_config(words[1].len(), words[0].len());
+        let config = create_example_config(words[1].len(), words[0].len());
         let create_sample = |state: char| {
-            let mut report = NodeReport::new((!"Oo".contains(state)).into(), &config, Timestamp(0));
+            let mut report = NodeReport::new((!"Oo".contains(state)).into(), &config, Timestamp(0), NOW);
             (report.is_ready, report.is_admission_paused) = (state.is_uppercase(), words.len() > 2);
             report.connected_replicas = words[1].match_indices(|state| state != '-').map(|(index, _)| index).collect();
             report.started_at = if state == 'R' { report.timestamp } else { Timestamp(0) };

@@ -1,13 +1,13 @@
-//! Decides when the cluster can commit a change of its configuration. `rollout` then decides when each server applies it.
+//! Decides when the cluster can commit a change of its configuration. `restarts` then decides when each server applies it.
 //!
 //! No server can know which others each phone reaches. So a running server moves or restarts only while no request is
 //! open, and never during a match (journal/moves.md).
 
 use std::collections::BTreeSet;
 
-use xorcast_proto::VenueParameters;
+use xorcast_config::{ClusterConfig, ServerId, TrustAnchors};
 
-use crate::{ClusterConfig, ClusterSurvey, Dependency, ServerId};
+use crate::{ClusterSurvey, Dependency};
 
 /// What a change requires before its commit.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,7 +26,12 @@ pub enum ChangeCondition {
 
 impl ClusterSurvey {
     /// The survey must be that of `current`, and `next` must have passed [`ClusterConfig::validate_successor`].
-    pub fn plan_config_change(&self, current: &ClusterConfig, next: &ClusterConfig, is_live: bool) -> ChangeCondition {
+    pub fn find_change_condition(
+        &self,
+        current: &ClusterConfig,
+        next: &ClusterConfig,
+        is_live: bool,
+    ) -> ChangeCondition {
         let is_moved =
             |ServerId { role, index }| current.list_addresses(role, index) != next.list_addresses(role, index);
         // A moved server exits. One that is down can always move, because that stops nothing.
@@ -63,6 +68,15 @@ impl ClusterSurvey {
         }
     }
 
+    /// Returns the first origin whose token `trust` does not accept. An origin with new certificates can still have a
+    /// token that a replica signed with the previous key.
+    pub fn find_untrusted_origin_token(&self, trust: &TrustAnchors) -> Option<usize> {
+        let is_untrusted =
+            |key| key != trust.token_key.without_previous_key() && Some(key) != trust.token_key.get_previous_key();
+        let mut samples = self.origins.list_samples();
+        samples.find(|(_, sample)| sample.report.token_key.is_some_and(is_untrusted)).map(|(index, _)| index)
+    }
+
     /// The other servers must keep the cluster working until the operator has started `server` at its new address.
     fn plan_move(&self, server: ServerId, current: &ClusterConfig) -> ChangeCondition {
         let dependency = (self.find_missing_replacement(server))
@@ -79,86 +93,13 @@ impl ClusterSurvey {
     }
 }
 
-impl ClusterConfig {
-    /// Returns whether a server that runs with this configuration must restart to apply `next`. It follows higher rates,
-    /// the forecast of requests and the addresses of other servers while it runs.
-    pub fn needs_restart(&self, next: &Self) -> bool {
-        self.with_live_settings_of(next).describe_differences(next, "").is_some()
-    }
-
-    fn differs_only_in_addresses(&self, next: &Self) -> bool {
-        let Self { revision, coordinators, origins, radios, .. } = self.clone();
-        self.describe_differences(next, "").is_none()
-            && *self == Self { revision, coordinators, origins, radios, ..next.clone() }
-    }
-
-    fn with_live_settings_of(&self, next: &Self) -> Self {
-        let venue = VenueParameters {
-            // A venue without a bus has other reserves.
-            bus_mbit_s: if self.venue.bus_mbit_s > 0.0 {
-                self.venue.bus_mbit_s.max(next.venue.bus_mbit_s)
-            } else {
-                0.0
-            },
-            origin_mbit_s: self.venue.origin_mbit_s.max(next.venue.origin_mbit_s),
-            forecast_request_share: next.venue.forecast_request_share,
-            forecast_burst_s: next.venue.forecast_burst_s,
-            ..self.venue.clone()
-        };
-        Self { venue, ..self.clone() }
-    }
-
-    /// Describes each change to `next` that restarts a server or reconnects phones, such as "lower `venue.bus_mbit_s`".
-    /// Moves of replicas and origins depend on which servers run.
-    fn list_unsafe_changes(&self, next: &Self) -> Vec<String> {
-        // The pattern is exhaustive, so a new field does not compile without a rule.
-        let Self {
-            revision: _,
-            trust,
-            emulate_control_rtt,
-            replicas_per_phone,
-            venue,
-            min_phone_version,
-            coordinators,
-            origins,
-            radios,
-            // Only new connections of phones use them.
-            advertised: _,
-            fill_base_url: _,
-            fill_ca_certificate: _,
-            // Only offline plays use it, and they have no deadline.
-            max_offline_age_s: _,
-        } = self;
-        let get_verb = |key: &str| match key {
-            "venue.bus_mbit_s" if next.venue.bus_mbit_s < venue.bus_mbit_s => "lower",
-            "venue.origin_mbit_s" => "lower",
-            _ => "change",
-        };
-        let next_settings = next.list_replicated_settings();
-        let mut changes: Vec<_> = (self.with_live_settings_of(next).list_replicated_settings().into_iter())
-            .filter(|(key, value)| key.starts_with("venue.") && next_settings[key] != *value)
-            .map(|(key, _)| format!("{} `{key}`", get_verb(&key)))
-            .collect();
-        let rules = [
-            (next.trust != *trust, "change the keys"),
-            (next.emulate_control_rtt != *emulate_control_rtt, "change `emulate_control_rtt`"),
-            (next.replicas_per_phone != *replicas_per_phone, "change `replicas_per_phone`"),
-            (next.min_phone_version != *min_phone_version, "change `min_phone_version`"),
-            (next.coordinators.len() != coordinators.len(), "add a replica"),
-            (next.origins.len() != origins.len(), "add an origin"),
-            (next.radios != *radios, "change `radios`"),
-        ];
-        changes.extend(rules.into_iter().filter(|&(is_unsafe, _)| is_unsafe).map(|(_, change)| change.to_owned()));
-        changes
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use xorcast_config::create_example_config;
     use xorcast_proto::Scheme;
 
     use super::*;
-    use crate::rollout::tests::{ORIGINS, REPLICAS, create_survey, generate_config};
+    use crate::restarts::tests::{ORIGINS, REPLICAS, create_survey};
 
     type Edit = fn(&mut ClusterConfig);
 
@@ -179,7 +120,7 @@ mod tests {
 
     #[test]
     fn higher_rates_the_forecast_and_addresses_need_no_restart() {
-        let config = generate_config(3, 2);
+        let config = create_example_config(3, 2);
         let edits: [Edit; _] = [
             |config| config.venue.bus_mbit_s *= 2.0,
             |config| (config.venue.forecast_request_share, config.venue.forecast_burst_s) = (1.0, 10.0),
@@ -198,7 +139,7 @@ mod tests {
 
     #[test]
     fn every_other_change_is_named() {
-        let config = generate_config(3, 2);
+        let config = create_example_config(3, 2);
         let cases: [(Edit, &str); _] = [
             (|config| config.venue.bus_mbit_s = 1.0, "lower `venue.bus_mbit_s`"),
             (|config| config.venue.origin_mbit_s = 1.0, "lower `venue.origin_mbit_s`"),
@@ -210,7 +151,7 @@ mod tests {
             (|config| config.venue.typical_quota_bytes = 0, "change `venue.typical_quota_bytes`"),
             (|config| config.venue.tolerated_sharer_loss = 0.0, "change `venue.tolerated_sharer_loss`"),
             (|config| config.venue.cell_count = 41, "change `venue.cell_count`"),
-            (|config| config.trust = generate_config(1, 1).trust, "change the keys"),
+            (|config| config.trust = create_example_config(1, 1).trust, "change the keys"),
             (|config| config.emulate_control_rtt = true, "change `emulate_control_rtt`"),
             (|config| config.replicas_per_phone = Some(2), "change `replicas_per_phone`"),
             (|config| config.origins.push(config.origins[0].clone()), "add an origin"),
@@ -228,7 +169,7 @@ mod tests {
     /// `states` are those of [`create_survey`]; the current revision is 1.
     fn find_condition(states: &str, edits: &[Edit], is_live: bool) -> ChangeCondition {
         let (current, survey) = create_survey(states);
-        survey.plan_config_change(&current, &apply_edits(&current, edits), is_live)
+        survey.find_change_condition(&current, &apply_edits(&current, edits), is_live)
     }
 
     #[test]
@@ -268,7 +209,7 @@ mod tests {
     fn only_a_move_is_committed_during_an_upgrade() {
         let (current, mut survey) = create_survey("-N NNN");
         survey.replicas.0[2].as_mut().unwrap().report.version = "99.0.0".into();
-        let find_condition = |edit| survey.plan_config_change(&current, &apply_edits(&current, &[edit]), true);
+        let find_condition = |edit| survey.find_change_condition(&current, &apply_edits(&current, &[edit]), true);
         assert_eq!(find_condition(MOVE_ORIGIN), ChangeCondition::None);
         assert!(matches!(find_condition(RAISE_CAP), ChangeCondition::Refusal(text) if text.contains("and 99.0.0")));
     }
@@ -279,7 +220,7 @@ mod tests {
         for sample in survey.replicas.0.iter_mut().flatten() {
             sample.report.is_origin_alive = is_origin_alive.into();
         }
-        survey.plan_config_change(&current, &apply_edits(&current, &[edit]), false)
+        survey.find_change_condition(&current, &apply_edits(&current, &[edit]), false)
     }
 
     #[test]
@@ -304,7 +245,7 @@ mod tests {
         survey.replicas.0[1].as_mut().unwrap().report.connected_replicas.push(0);
         let mut next = current.clone();
         MOVE_REPLICA(&mut next);
-        let condition = survey.plan_config_change(&current, &next, false);
+        let condition = survey.find_change_condition(&current, &next, false);
         assert!(matches!(&condition, ChangeCondition::Refusal(text) if text.contains("replica 4")), "{condition:?}");
     }
 }

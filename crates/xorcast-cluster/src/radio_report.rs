@@ -5,10 +5,12 @@ use std::time::Duration;
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
+use xorcast_config::{ConfigError, ServerRole, TrustAnchors};
+use xorcast_net::{TlsIdentity, verify_certificate};
+use xorcast_net::{sign_with_identity, verify_identity_signature};
 
-use crate::revocations::POLL_INTERVAL;
-use crate::tls::{sign_with_identity, verify_identity_signature};
-use crate::{ConfigError, ServerRole, TlsIdentity, TrustAnchors, verify_certificate};
+/// The interval at which a radio asks each replica for the revocations.
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The query of a radio's polls during a rotation.
 #[derive(Clone, Serialize, Deserialize)]

@@ -5,30 +5,16 @@ use std::collections::BTreeSet;
 use xorcast_coding::parse_hash;
 use xorcast_proto::VenueParameters;
 
-use crate::ClusterConfig;
+use crate::cdn::validate_cdn_authority;
+use crate::{ClusterConfig, ConfigError, InvalidSetting, check_setting, parse_toml};
 
 pub const MAX_COORDINATORS: usize = 7;
 pub const MAX_ORIGINS: usize = u8::MAX as usize;
 
-#[derive(Debug, thiserror::Error)]
-#[error("`{key}` is {actual}; expected {expected}")]
-pub struct InvalidSetting {
-    pub key: String,
-    pub actual: String,
-    pub expected: String,
-}
-
-pub(crate) fn check_setting(
-    is_valid: bool,
-    key: &str,
-    actual: impl ToString,
-    expected: impl ToString,
-) -> Result<(), InvalidSetting> {
-    match is_valid {
-        true => Ok(()),
-        false => {
-            Err(InvalidSetting { key: key.to_owned(), actual: actual.to_string(), expected: expected.to_string() })
-        }
+impl ClusterConfig {
+    /// Parses and validates the text of a configuration file.
+    pub fn parse(text: &str) -> Result<Self, ConfigError> {
+        parse_toml(text, validate_config)
     }
 }
 
@@ -49,7 +35,7 @@ pub fn validate_venue(venue: &VenueParameters) -> Result<(), InvalidSetting> {
 pub fn validate_config(config: &ClusterConfig) -> Result<(), InvalidSetting> {
     validate_venue(&config.venue)?;
     config.advertised.validate()?;
-    config.validate_cdn()?;
+    config.fill_ca_certificate.as_deref().map_or(Ok(()), validate_cdn_authority)?;
     for (key, count, max) in
         [("coordinators", config.coordinators.len(), MAX_COORDINATORS), ("origins", config.origins.len(), MAX_ORIGINS)]
     {
@@ -79,4 +65,25 @@ pub fn validate_config(config: &ClusterConfig) -> Result<(), InvalidSetting> {
         check_setting(is_valid, "radios.cells", format_args!("{:?}", radio.cells), expected)?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn line_endings_do_not_change_the_trust_table() {
+        let config = crate::create_example_config(3, 2);
+        let parsed = ClusterConfig::parse(&config.to_toml().replace('\n', "\r\n")).unwrap();
+        assert!(parsed.trust == config.trust, "CRLF changes the authority");
+    }
+
+    /// A cluster that began with such a file under 0.3.0 has stored it with escaped carriage returns.
+    #[test]
+    fn stored_carriage_returns_do_not_change_the_trust_table() {
+        let config = crate::create_example_config(3, 2);
+        let mut stored = config.clone();
+        stored.trust.ca_certificate = config.trust.ca_certificate.replace('\n', "\r\n");
+        assert_eq!(ClusterConfig::parse(&stored.to_toml()).unwrap(), config);
+    }
 }

@@ -1,19 +1,14 @@
 //! The cluster configuration. It holds no secret, so every node and every phone can have a copy.
 
-use std::fs::{File, Permissions};
-use std::io::Write;
 use std::ops::Range;
-use std::os::unix::fs::PermissionsExt;
-use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use xorcast_coding::VerifyingKey;
+use xorcast_coding::{format_hash, hash_bytes};
+use xorcast_proto::wire::encode_message;
 use xorcast_proto::{CellId, ReleaseVersion, ReplicaIndex, VenueParameters, list_successors};
 
-use crate::redaction::describe_toml_error;
-use crate::{Address, AdvertisedAddresses, BaseUrl, InvalidSetting, ServerRole, validate_config};
+use crate::{Address, AdvertisedAddresses, BaseUrl, ConfigError, PhoneListener, ServerRole, TrustAnchors, format_toml};
 
 /// Three quarters of a common limit of 20,000 open files.
 const DEFAULT_CONNECTIONS_PER_REPLICA: usize = 15_000;
@@ -59,7 +54,7 @@ pub struct ClusterConfig {
 }
 
 /// A day covers the trip between an overnight fill and the match.
-pub(crate) fn get_default_offline_age_s() -> u64 {
+fn get_default_offline_age_s() -> u64 {
     24 * 3600
 }
 
@@ -95,76 +90,34 @@ pub struct RadioConfig {
     pub cells: Range<u32>,
 }
 
-/// The public keys that nodes verify against.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct TrustAnchors {
-    /// Set by the first rotation; see [`ClusterConfig::get_cluster_id`].
-    #[serde(default)]
-    pub cluster_id: Option<String>,
-    /// Verifies what origins sign: manifests and piece hashes.
-    pub origin_key: VerifyingKey,
-    /// Verifies what coordinators sign: acceptances and grants.
-    pub coordinator_key: VerifyingKey,
-    /// They identify the version of a request that has outlasted its key, so that its acceptance can be renewed.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub retired_coordinator_keys: Vec<VerifyingKey>,
-    /// Verifies tokens.
-    pub token_key: VerifyingKey,
-    /// The certificate of the cluster's certificate authority, in PEM. During a rotation, the previous one follows.
-    #[serde(deserialize_with = "deserialize_pem")]
-    pub ca_certificate: String,
-}
-
-#[derive(Debug, thiserror::Error)]
-pub enum ConfigError {
-    #[error("cannot access {}: {cause}", path.display())]
-    Io { path: PathBuf, cause: std::io::Error },
-    #[error("{}: {cause}", path.display())]
-    File { path: PathBuf, cause: Box<ConfigError> },
-    /// The text contains no secret from the file.
-    #[error("{0}")]
-    Syntax(String),
-    #[error(transparent)]
-    Setting(#[from] InvalidSetting),
-    #[error("invalid certificate or private key: {0}")]
-    Tls(String),
-    #[error("the configuration differs from the cluster's: {0}; get the cluster's with `xorcast config pull`")]
-    Disagreement(String),
-    #[error(
-        "this server has moved to {0} in a later configuration; to run it here, copy that configuration to this host"
-    )]
-    Moved(Address),
-}
-
-impl ConfigError {
-    pub(crate) fn from_io(path: &Path) -> impl Fn(std::io::Error) -> Self {
-        move |cause| Self::Io { path: path.to_owned(), cause }
-    }
-
-    pub(crate) fn from_tls(cause: impl std::fmt::Display) -> Self {
-        Self::Tls(cause.to_string())
-    }
-}
-
 impl ClusterConfig {
-    /// Reads and validates the file at `path`.
-    pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        parse_file(path, Self::parse)
+    /// Returns revision 0 without servers, and with the default of every optional key.
+    pub fn new(venue: VenueParameters, trust: TrustAnchors) -> Self {
+        Self {
+            revision: 0,
+            emulate_control_rtt: false,
+            min_phone_version: Default::default(),
+            replicas_per_phone: None,
+            max_offline_age_s: get_default_offline_age_s(),
+            fill_base_url: None,
+            fill_ca_certificate: None,
+            venue,
+            coordinators: Vec::new(),
+            origins: Vec::new(),
+            radios: Vec::new(),
+            advertised: Default::default(),
+            trust,
+        }
     }
 
-    /// Parses and validates the text of a configuration file.
-    pub fn parse(text: &str) -> Result<Self, ConfigError> {
-        parse_toml(text, validate_config)
+    /// Returns the hash of the cluster's first coordinator key, in hexadecimal. A rotation does not change it.
+    pub fn get_cluster_id(&self) -> String {
+        let hash_key = || format_hash(&hash_bytes(&encode_message(&self.trust.coordinator_key)));
+        self.trust.cluster_id.clone().unwrap_or_else(hash_key)
     }
 
     pub fn to_toml(&self) -> String {
         format_toml(self)
-    }
-
-    /// Writes the configuration to `path`, replacing any file there atomically.
-    pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
-        replace_file(path, &self.to_toml(), 0o644)
     }
 
     /// Lists the HTTPS addresses of the servers of `role`. A radio has none.
@@ -189,18 +142,21 @@ impl ClusterConfig {
         addresses.unwrap_or_default()
     }
 
-    /// Waits for a first lookup of every replica's and origin's name, so that no later timeout has to cover one.
-    pub async fn resolve_server_names(&self) {
-        let addresses = [ServerRole::Coordinator, ServerRole::Origin].map(|role| self.list_http_addresses(role));
-        futures_util::future::join_all(addresses.concat().into_iter().map(Address::resolve_peers)).await;
-    }
-
     /// Fails if `latest` gives the server other addresses. Its old process must not act under its index any more.
     pub fn check_server_addresses(&self, latest: &Self, role: ServerRole, index: usize) -> Result<(), ConfigError> {
         match latest.list_addresses(role, index) {
             addresses if addresses.is_empty() || addresses == self.list_addresses(role, index) => Ok(()),
             addresses => Err(ConfigError::Moved(addresses[0].clone())),
         }
+    }
+
+    /// Lists each listener with its own address.
+    pub fn list_phone_listeners(&self) -> impl Iterator<Item = (PhoneListener, &Address)> {
+        let replicas = (0..).map(PhoneListener::Replica).zip(self.coordinators.iter().map(|node| &node.phone_address));
+        let fetches = (0..).map(PhoneListener::Fetch).zip(self.origins.iter().map(|node| &node.fetch_address));
+        let fills = (0..).map(PhoneListener::Fill).zip(self.origins.iter().map(|node| &node.http_address));
+        let radios = (0..).map(PhoneListener::Radio).zip(self.radios.iter().map(|node| &node.address));
+        replicas.chain(fetches).chain(fills).chain(radios)
     }
 
     pub fn find_radio(&self, cell: CellId) -> Option<&RadioConfig> {
@@ -229,71 +185,6 @@ impl ClusterConfig {
     }
 }
 
-/// A multi-line TOML string keeps the file's line endings, and certificates are compared as text.
-pub(crate) fn deserialize_pem<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
-    String::deserialize(deserializer).map(|text| text.replace('\r', ""))
-}
-
 fn is_zero(number: &u64) -> bool {
     *number == 0
-}
-
-/// Replaces the file at `path`, or the target of that link, atomically and durably.
-pub fn replace_file(path: &Path, text: &str, mode: u32) -> Result<(), ConfigError> {
-    let write_file = || {
-        let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
-        let directory = path.parent().unwrap_or(&path);
-        let mut file = tempfile::Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(directory)?;
-        file.write_all(text.as_bytes())?;
-        file.as_file().sync_all()?;
-        file.persist(&path)?;
-        File::open(directory)?.sync_all()
-    };
-    write_file().map_err(ConfigError::from_io(path))
-}
-
-pub(crate) fn format_toml<T: Serialize>(value: &T) -> String {
-    toml::to_string_pretty(value).expect("configuration types are representable in TOML")
-}
-
-pub(crate) fn load_toml<T: DeserializeOwned>(
-    path: &Path,
-    validate: impl FnOnce(&T) -> Result<(), InvalidSetting>,
-) -> Result<T, ConfigError> {
-    parse_file(path, |text| parse_toml(text, validate))
-}
-
-pub(crate) fn parse_file<T>(path: &Path, parse: impl FnOnce(&str) -> Result<T, ConfigError>) -> Result<T, ConfigError> {
-    let text = std::fs::read_to_string(path).map_err(ConfigError::from_io(path))?;
-    parse(&text).map_err(|cause| ConfigError::File { path: path.to_owned(), cause: Box::new(cause) })
-}
-
-pub(crate) fn parse_toml<T: DeserializeOwned>(
-    text: &str,
-    validate: impl FnOnce(&T) -> Result<(), InvalidSetting>,
-) -> Result<T, ConfigError> {
-    let value = toml::from_str(text).map_err(|error| ConfigError::Syntax(describe_toml_error(text, &error)))?;
-    validate(&value)?;
-    Ok(value)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn line_endings_do_not_change_the_trust_table() {
-        let config = crate::rollout::tests::generate_config(3, 2);
-        let parsed = ClusterConfig::parse(&config.to_toml().replace('\n', "\r\n")).unwrap();
-        assert!(parsed.trust == config.trust, "CRLF changes the authority");
-    }
-
-    /// A cluster that began with such a file under 0.3.0 has stored it with escaped carriage returns.
-    #[test]
-    fn stored_carriage_returns_do_not_change_the_trust_table() {
-        let config = crate::rollout::tests::generate_config(3, 2);
-        let mut stored = config.clone();
-        stored.trust.ca_certificate = config.trust.ca_certificate.replace('\n', "\r\n");
-        assert_eq!(ClusterConfig::parse(&stored.to_toml()).unwrap(), config);
-    }
 }

@@ -1,29 +1,12 @@
-//! Revisions of the cluster configuration: how they may differ, and the copy that a node keeps of the latest.
+//! Revisions of the cluster configuration, and how they may differ.
 
 use std::collections::BTreeMap;
-use std::path::Path;
-use std::sync::Arc;
-use std::time::Duration;
 
 use toml::Value;
-use xorcast_coding::{format_hash, hash_bytes};
-use xorcast_proto::wire::encode_message;
 
-use crate::{ClusterConfig, ConfigError, InvalidSetting, ServerId, ServerRole, Surveyor, check_setting};
-
-/// File name of a node's copy within its data directory.
-const LATEST_CONFIG_FILE: &str = "latest-cluster.toml";
-/// A disk that takes longer for that copy counts as stalled.
-const SAVE_TIMEOUT: Duration = Duration::from_secs(2);
-const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+use crate::{ClusterConfig, InvalidSetting, ServerId, ServerRole, check_setting};
 
 impl ClusterConfig {
-    /// Returns the hash of the cluster's first coordinator key, in hexadecimal. A rotation does not change it.
-    pub fn get_cluster_id(&self) -> String {
-        let hash_key = || format_hash(&hash_bytes(&encode_message(&self.trust.coordinator_key)));
-        self.trust.cluster_id.clone().unwrap_or_else(hash_key)
-    }
-
     /// Describes the settings on which nodes must agree and that differ in `other`, or returns `None`.
     /// Addresses are not compared, because a node can reach another through a proxy.
     pub fn describe_differences(&self, other: &Self, other_name: &str) -> Option<String> {
@@ -132,74 +115,4 @@ impl ClusterConfig {
             radio.cells.end = self.venue.cell_count;
         }
     }
-
-    /// Returns the first later revision that a replica reports with other addresses of the replicas.
-    pub async fn wait_for_replica_move(&self) -> Arc<Self> {
-        if let Ok(mut surveyor) = Surveyor::spawn(self, ServerRole::Coordinator) {
-            while surveyor.surveys.changed().await.is_ok() {
-                let next = surveyor.surveys.borrow().find_later_config(self);
-                if let Some(next) = next.filter(|next| next.coordinators != self.coordinators) {
-                    return next;
-                }
-            }
-        }
-        std::future::pending().await
-    }
-
-    /// Returns the copy in `data_directory` if that is a later revision, and otherwise this configuration.
-    pub fn load_latest(&self, data_directory: &Path) -> Self {
-        let copy = load_copy(&data_directory.join(LATEST_CONFIG_FILE));
-        copy.filter(|copy| self.is_superseded_by(copy)).unwrap_or_else(|| self.clone())
-    }
-
-    /// Like [`Self::save_latest`], but leaves the write to the background after `SAVE_TIMEOUT`: a server that kept its
-    /// revision while its disk stalls would hold up the rollout. A write that fails after that timeout is repeated.
-    pub async fn save_latest_with_timeout(&self, data_directory: &Path) -> Result<(), ConfigError> {
-        self.save_in_background(data_directory, false).await
-    }
-
-    /// Like [`Self::save_latest_with_timeout`], but creates `data_directory`, and repeats every write that fails.
-    pub async fn save_latest_with_retries(&self, data_directory: &Path) {
-        // The thread logs the error.
-        _ = self.save_in_background(data_directory, true).await;
-    }
-
-    async fn save_in_background(&self, data_directory: &Path, always_retries: bool) -> Result<(), ConfigError> {
-        static SAVE_LOCK: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
-        let (config, directory) = (self.clone(), data_directory.to_owned());
-        let save_config = move || {
-            let _guard = SAVE_LOCK.blocking_lock();
-            if always_retries {
-                // A failure to create the directory shows in the write.
-                _ = std::fs::create_dir_all(&directory);
-            }
-            // Another thread can have stored a later revision.
-            config.load_latest(&directory).save_latest(&directory)
-        };
-        let (sender, receiver) = tokio::sync::oneshot::channel();
-        // A runtime would wait for its blocking tasks when the server stops.
-        let run_saves = move || {
-            let result = save_config().inspect_err(|error| tracing::error!(%error, "cannot store the configuration"));
-            let mut is_saved = result.is_ok();
-            let has_timed_out = sender.send(result).is_err();
-            while !is_saved && (always_retries || has_timed_out) {
-                std::thread::sleep(SAVE_RETRY_INTERVAL);
-                is_saved = save_config().is_ok();
-            }
-        };
-        crate::spawn_detached_thread("save-config", run_saves).map_err(ConfigError::from_io(data_directory))?;
-        tokio::time::timeout(SAVE_TIMEOUT, receiver)
-            .await
-            .map_or(Ok(()), |result| result.expect("saving does not panic"))
-    }
-
-    /// Stores the copy that [`Self::load_latest`] reads.
-    pub fn save_latest(&self, data_directory: &Path) -> Result<(), ConfigError> {
-        self.save(&data_directory.join(LATEST_CONFIG_FILE))
-    }
-}
-
-fn load_copy(path: &Path) -> Option<ClusterConfig> {
-    let result = path.exists().then(|| crate::config::parse_file(path, ClusterConfig::parse_known_keys))?;
-    result.inspect_err(|error| tracing::warn!(%error, "ignoring the stored configuration")).ok()
 }

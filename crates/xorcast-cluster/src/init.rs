@@ -10,14 +10,15 @@ use std::time::Duration;
 
 use tokio::net::TcpSocket;
 use xorcast_coding::SigningKey;
+use xorcast_config::{
+    Address, CONFIG_FILE, ClusterConfig, ConfigError, CoordinatorConfig, OriginConfig, RadioConfig, TrustAnchors,
+    format_toml, validate_config,
+};
+use xorcast_net::{Claims, ConfigFile, Scope, TlsIdentity, Token, load_toml, replace_file};
 use xorcast_proto::VenueParameters;
 
 use crate::certificates::{generate_authority, issue_certificates};
-use crate::{
-    Address, CONFIG_FILE, Claims, ClusterConfig, ConfigError, CoordinatorConfig, CoordinatorSecrets, OriginConfig,
-    OriginSecrets, RadioConfig, RadioSecrets, Scope, SecretFile, TlsIdentity, Token, TrustAnchors, format_toml,
-    load_toml, replace_file, validate_config,
-};
+use crate::{CoordinatorSecrets, OriginSecrets, RadioSecrets, SecretFile};
 
 /// File name of the authority's certificate, beside the cluster configuration.
 pub const CA_FILE: &str = "ca.pem";
@@ -61,7 +62,7 @@ impl Topology {
     }
 }
 
-/// Returns a free loopback address on which this or another process can call [`Address::listen`].
+/// Returns a free loopback address on which this or another process can call [`xorcast_net::AddressExt::listen`].
 ///
 /// On Linux, a bound socket that does not listen reserves the port until this process exits: the kernel gives it to
 /// no other connection, not even while the server that listens on it restarts.
@@ -113,21 +114,7 @@ impl ClusterSetup {
             token_key: coordinator.token_key.verifying_key(),
             ca_certificate: authority.certificate.clone(),
         };
-        let config = ClusterConfig {
-            revision: 0,
-            emulate_control_rtt: false,
-            min_phone_version: Default::default(),
-            replicas_per_phone: None,
-            max_offline_age_s: crate::config::get_default_offline_age_s(),
-            fill_base_url: None,
-            fill_ca_certificate: None,
-            venue,
-            coordinators,
-            origins,
-            radios,
-            advertised: Default::default(),
-            trust,
-        };
+        let config = ClusterConfig { coordinators, origins, radios, ..ClusterConfig::new(venue, trust) };
         validate_config(&config)?;
         Ok(Self { config, coordinator, origin, radio: RadioSecrets { tls: radio_tls }, authority: Some(authority) })
     }

@@ -4,9 +4,8 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use xorcast_coding::{SigningKey, VerifyingKey};
-
-use crate::config::deserialize_pem;
-use crate::{ClusterConfig, ConfigError, InvalidSetting, Token, check_setting, load_toml};
+use xorcast_config::{ClusterConfig, ConfigError, InvalidSetting, check_setting};
+use xorcast_net::{TlsIdentity, Token, load_toml};
 
 /// The secret files that `xorcast init` writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,16 +34,6 @@ impl SecretFile {
             Self::EditorToken => "editor.token",
         })
     }
-}
-
-/// A certificate and its private key, in PEM.
-#[derive(Clone, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct TlsIdentity {
-    #[serde(deserialize_with = "deserialize_pem")]
-    pub certificate: String,
-    #[serde(deserialize_with = "deserialize_pem")]
-    pub private_key: String,
 }
 
 /// Shared by all coordinator replicas.

@@ -1,0 +1,18 @@
+//! What servers and operators share, and phones do not need: secrets, certificates and samples of the servers.
+
+mod background_save;
+mod certificates;
+mod init;
+mod radio_report;
+mod renewal;
+mod revocations;
+mod secrets;
+mod surveyor;
+
+pub use background_save::*;
+pub use init::*;
+pub use radio_report::*;
+pub use renewal::*;
+pub use revocations::*;
+pub use secrets::*;
+pub use surveyor::*;
