@@ -278,6 +278,11 @@ impl Fetcher {
         if now < expires_at { timeout } else { ORIGIN_TIMEOUT }
     }
 
+    /// Returns how much longer than usual any connection can be silent, because the open fetches congest a slow link.
+    pub fn get_congestion_delay(&self, now: Timestamp) -> Duration {
+        if self.fetches.is_empty() { Duration::ZERO } else { self.get_silence_timeout(now) - ORIGIN_TIMEOUT }
+    }
+
     /// A second origin halves a slow link's rate, so that both would keep timing out, and both would send the pieces.
     fn extend_silence_timeout(&mut self, now: Timestamp, origin: OriginIndex) {
         let mut attempts = self.fetches.iter().flat_map(|fetch| &fetch.attempts);

@@ -1,7 +1,9 @@
 //! Measures the phone's link to the servers: the rate from the origins, and the round trip.
 //!
 //! An origin writes each response at once, so the time between its first and its last byte is the link's, however long
-//! the origin has queued the fetch. Each estimate changes in steps, because the planner is told of every change.
+//! the origin has queued the fetch. A response that arrives in one packet takes no time, and neither do those that TCP
+//! has held back behind a lost packet. So such samples show a fast link only if the others do not show a slow one.
+//! Each estimate changes in steps, because the planner is told of every change.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,6 +17,12 @@ const MAX_SAMPLE_DURATION: Duration = Duration::from_millis(100);
 const MIN_SAMPLE_DURATION: Duration = Duration::from_micros(500);
 /// The rate is the median of this many samples. A stall of the process makes one too low, and the next one too high.
 const SAMPLE_COUNT: usize = 5;
+/// A shorter sample can consist of bytes that have arrived at once.
+const MIN_TIMED_DURATION: Duration = Duration::from_millis(5);
+/// The shorter samples are ignored if this many recent ones are timed. A single one can be a stall.
+const MIN_TIMED_COUNT: usize = 2;
+/// The number of recent samples.
+const HISTORY_LENGTH: usize = 32;
 /// A phone that is refused for its rate fetches nothing, so it measures again only after this long.
 const RATE_LIFETIME: Duration = Duration::from_secs(120);
 /// The round trip is the least sample of this period, because each includes a server's queue.
@@ -24,11 +32,17 @@ const MIN_CHANGE_FACTOR: f64 = 1.25;
 /// A round trip must also differ by this much.
 const MIN_ROUND_TRIP_CHANGE: Duration = Duration::from_millis(30);
 
+#[derive(Clone, Copy)]
+struct RateSample {
+    bytes_per_second: u64,
+    is_timed: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct LinkMeter {
     open_sample: (u64, Duration),
-    /// In bytes per second, oldest first.
-    rate_samples: VecDeque<u64>,
+    /// Newest first.
+    rate_samples: VecDeque<RateSample>,
     rate_sampled_at: Timestamp,
     bytes_per_second: Option<u64>,
     round_trip: Option<Duration>,
@@ -57,15 +71,23 @@ impl LinkMeter {
         }
         let has_expired = self.remove_expired_rate(now);
         (self.open_sample, self.rate_sampled_at) = (Default::default(), now);
-        self.rate_samples.drain(..self.rate_samples.len().saturating_sub(SAMPLE_COUNT - 1));
-        self.rate_samples.push_back((byte_count as f64 / duration.max(MIN_SAMPLE_DURATION).as_secs_f64()) as u64);
-        let mut samples = Vec::from(self.rate_samples.clone());
-        let rate = *samples.select_nth_unstable(self.rate_samples.len() / 2).1;
+        let bytes_per_second = (byte_count as f64 / duration.max(MIN_SAMPLE_DURATION).as_secs_f64()) as u64;
+        self.rate_samples.truncate(HISTORY_LENGTH - 1);
+        self.rate_samples.push_front(RateSample { bytes_per_second, is_timed: duration >= MIN_TIMED_DURATION });
+        let rate = self.compute_median_rate();
         let has_changed = self.bytes_per_second.is_none_or(|previous| differs_by_step(previous as f64, rate as f64));
         if has_changed {
             self.bytes_per_second = Some(rate);
         }
         has_changed || has_expired
+    }
+
+    fn compute_median_rate(&self) -> u64 {
+        let is_link_timed = self.rate_samples.iter().filter(|sample| sample.is_timed).count() >= MIN_TIMED_COUNT;
+        let samples = self.rate_samples.iter().filter(|sample| sample.is_timed || !is_link_timed);
+        let mut rates = Vec::from_iter(samples.take(SAMPLE_COUNT).map(|sample| sample.bytes_per_second));
+        let median_index = rates.len() / 2;
+        *rates.select_nth_unstable(median_index).1
     }
 
     /// Returns whether the rate has become unknown.
@@ -112,6 +134,20 @@ mod tests {
         assert_eq!([80, 80, 80].map(&mut record_sample), [100_000, 25_000, 25_000]);
         assert!(!meter.remove_expired_rate(START + RATE_LIFETIME));
         assert!(meter.remove_expired_rate(START + 2 * RATE_LIFETIME) && meter.get_bytes_per_second().is_none());
+    }
+
+    /// journal/bugs/very-slow-link-receives-duplicates.md
+    #[test]
+    fn responses_that_arrive_at_once_raise_the_rate_only_without_recent_timed_samples() {
+        let mut meter = LinkMeter::default();
+        let mut record_sample = |duration_ms| {
+            meter.record_transfer(START, 2000, Duration::from_millis(duration_ms), 1000);
+            meter.get_bytes_per_second().unwrap()
+        };
+        assert_eq!([0, 0, 900, 0].map(&mut record_sample), [4_000_000; 4], "one stall lowers the rate");
+        assert_eq!([80, 80].map(&mut record_sample), [25_000; 2]);
+        assert_eq!([0; 20].map(&mut record_sample), [25_000; 20], "a burst after a retransmission raises the rate");
+        assert_eq!([0; 12].map(&mut record_sample)[11], 4_000_000, "the link has become fast");
     }
 
     #[test]

@@ -89,11 +89,6 @@ impl PlannerLink {
         }
     }
 
-    pub fn expect_reply(&mut self, now: Timestamp) {
-        let started_at = now + self.extra_delay;
-        self.silence.get_or_insert(Silence { started_at, next_report_at: started_at + PLANNER_TIMEOUT });
-    }
-
     pub fn stop_expecting_reply(&mut self) {
         self.silence = None;
     }
@@ -105,6 +100,11 @@ impl PlannerLink {
 }
 
 impl Phone {
+    pub(super) fn expect_reply(&mut self, now: Timestamp) {
+        let started_at = now + self.link.extra_delay + self.fetcher.get_congestion_delay(now);
+        self.link.silence.get_or_insert(Silence { started_at, next_report_at: started_at + PLANNER_TIMEOUT });
+    }
+
     /// Returns the radio's cell, or the ticket's cell without a radio link.
     pub fn get_cell(&self) -> CellId {
         self.radio_cell.unwrap_or(self.config.ticket_cell)
@@ -215,7 +215,7 @@ impl Phone {
         if self.link.get_planner() == Some(replica) {
             self.link.stop_expecting_reply();
             if !self.undecided_requests.is_empty() {
-                self.link.expect_reply(now);
+                self.expect_reply(now);
             }
         }
     }

@@ -16,7 +16,7 @@ const FALLBACK_WINDOW_PIECES: u32 = 256;
 const OVERDUE_WINDOW_PIECES: u32 = 48;
 /// An origin whose whole cap does not carry that window within this time is left to the requests' deadlines.
 const MAX_OVERDUE_WINDOW_TIME: Duration = Duration::from_millis(250);
-/// Either window takes a measured link for at most this long beyond two round trips.
+/// Each window, and the final fetch, takes a measured link for at most this long beyond two round trips.
 const MAX_WINDOW_TIME: Duration = Duration::from_secs(1);
 /// Limit on [`Download::fetch_jitter`].
 pub(super) const MAX_FETCH_JITTER: Duration = Duration::from_millis(200);
@@ -29,6 +29,7 @@ impl Phone {
         }
         let Some(earliest_request) = self.find_earliest_request(download.content) else { return };
         let (mut window, mut fetches) = (self.choose_fetch_window(now, download), Vec::new());
+        let mut final_window = self.get_link_window().unwrap_or(u32::MAX);
         for (segment_index, segment) in download.segments.iter().enumerate() {
             let booking = self.find_segment_deadline(download.content, segment_index);
             let (request, delay) =
@@ -46,25 +47,33 @@ impl Phone {
                 download.build_hash_query(segment_index).map(&mut add_fetch);
             }
             let Some((_, deadline)) = booking else { continue };
-            let is_whole_deficit_due = deadline.is_final_fetch_due || segment.is_replacing_symbols;
             // Without a planner, a play takes no segment before its playback time.
             let is_needed = delay.is_zero() || request.deadline + delay <= now + self.config.deadline;
-            if is_whole_deficit_due || (window > 0 && is_needed) {
-                let deficit = segment.get_origin_deficit();
-                let target_count = if is_whole_deficit_due { deficit } else { deficit.min(window) };
-                window = window.saturating_sub(target_count);
+            let max_count = match deadline.is_final_fetch_due {
+                _ if segment.is_replacing_symbols => u32::MAX,
+                true => final_window,
+                false => u32::from(is_needed) * window,
+            };
+            if max_count > 0 {
+                let target_count = segment.get_origin_deficit().min(max_count);
+                (window, final_window) =
+                    (window.saturating_sub(target_count), final_window.saturating_sub(target_count));
                 self.plan_symbol_query(download, segment_index, target_count).map(add_fetch);
             }
         }
         fetches.into_iter().for_each(|fetch| self.fetcher.start_fetch(now, fetch, outputs));
     }
 
+    /// Nothing overtakes or recalls pieces that an origin has sent, so they must not occupy a slow link for long.
+    fn get_link_window(&self) -> Option<u32> {
+        let window_time = MAX_WINDOW_TIME + 2 * self.link_meter.get_round_trip().unwrap_or_default();
+        self.count_link_pieces(window_time).map(|count| count.max(2))
+    }
+
     /// Returns how many of its earliest missing pieces the download keeps on order because no planner replies.
     fn choose_fetch_window(&self, now: Timestamp, download: &Download) -> u32 {
         let silence = self.link.get_silence_duration(now);
-        // Nothing overtakes pieces that an origin has sent, so they must not occupy a slow link for long.
-        let window_time = MAX_WINDOW_TIME + 2 * self.link_meter.get_round_trip().unwrap_or_default();
-        let link_window = self.count_link_pieces(window_time).map(|count| count.max(2));
+        let link_window = self.get_link_window();
         if silence >= FALLBACK_TIMEOUT {
             return FALLBACK_WINDOW_PIECES.min(link_window.unwrap_or(u32::MAX));
         }

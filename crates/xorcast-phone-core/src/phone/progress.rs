@@ -158,7 +158,7 @@ impl Phone {
         if let probe @ RoundTripProbe::Unsent = &mut self.accepted_requests[index].progress.round_trip_probe {
             *probe = RoundTripProbe::SentAt(now);
         }
-        self.link.expect_reply(now);
+        self.expect_reply(now);
     }
 
     pub(super) fn send_resume(&mut self, now: Timestamp, index: usize, outputs: &mut Vec<Output>) {

@@ -240,7 +240,7 @@ impl Phone {
             },
             outputs,
         );
-        self.link.expect_reply(now);
+        self.expect_reply(now);
     }
 
     pub(super) fn emit_event(

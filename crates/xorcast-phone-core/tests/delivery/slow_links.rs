@@ -126,6 +126,32 @@ fn slow_link_stops_failing_over_once_its_origin_has_answered_late() {
     }
 }
 
+/// journal/bugs/very-slow-link-receives-duplicates.md
+#[test]
+fn congested_slow_link_waits_longer_for_its_planner() {
+    for (piece_rate, is_reported) in [(4, false), (1_000_000, true)] {
+        let clip = Clip::new(1, 20);
+        let mut fixture = start_measured_download(&clip, piece_rate);
+        fixture.send_message(0, clip.build_fetch(1, Priority::Rescue, (0..20).collect()));
+        fixture.advance_time(ORIGIN_TIMEOUT + STEP);
+        fixture.send_response(0, OriginResponse::Keepalive);
+        fixture.is_planner_responsive = false;
+        let mut has_reported_after = |duration: Duration| {
+            for _ in 0..duration.as_millis() / STEP.as_millis() {
+                fixture.advance_time(STEP);
+                fixture.send_response(0, OriginResponse::Keepalive);
+            }
+            fixture.log.messages.iter().any(|(_, message)| matches!(message, PhoneMessage::PlannerUnresponsive { .. }))
+        };
+        assert_eq!(
+            has_reported_after(PROGRESS_INTERVAL + PLANNER_TIMEOUT + STEP),
+            is_reported,
+            "{piece_rate} pieces/s"
+        );
+        assert!(has_reported_after(ORIGIN_TIMEOUT), "{piece_rate} pieces/s");
+    }
+}
+
 #[test]
 fn slow_link_keeps_its_rescue_through_a_takeover() {
     for (piece_rate, is_kept) in [(4, true), (400, false)] {
@@ -151,6 +177,23 @@ fn phone_without_a_planner_orders_about_a_second_of_its_link() {
         fixture.advance_time(STEP);
     }
     assert_eq!(fixture.take_fetch().query.pieces().len(), 6);
+}
+
+/// journal/bugs/very-slow-link-receives-duplicates.md
+#[test]
+fn final_fetch_orders_about_a_second_of_the_link_at_a_time() {
+    let clip = Clip::new(1, 60);
+    let mut fixture = start_measured_download(&clip, 6);
+    fixture.advance_time(DEADLINE - FINAL_FETCH_MARGIN);
+    while fixture.phone.count_open_requests() > 0 {
+        let fetches = std::mem::take(&mut fixture.log.fetches);
+        let piece_count: usize = fetches.iter().map(|fetch| fetch.query.pieces().len()).sum();
+        assert!((1..=6).contains(&piece_count), "{piece_count} pieces are on order");
+        for chunk in fetches.iter().flat_map(|fetch| clip.build_chunks(fetch)) {
+            fixture.send_response(0, chunk);
+        }
+    }
+    assert_eq!(fixture.verify_completion(1, &clip), [0.0, 60.0, 0.0, 0.0]);
 }
 
 #[test]
