@@ -5,14 +5,21 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use xorcast_cluster::ClusterSetup;
 use xorcast_config::{ClusterConfig, validate_config};
+use xorcast_net::AddressExt;
 use xorcast_proto::{Timestamp, VenueParameters};
 use xorcast_workload::{EventKind, Workload};
 
-use crate::NodeId;
+use crate::{LocalCluster, NodeId, ProcessKind, wait_until};
+
+/// The operator's host waits this long for the phones' hosts that are behind their schedule.
+pub const LATE_HOST_TIMEOUT: Duration = Duration::from_secs(180);
+/// A connection to a radio that is neither accepted nor refused within this time is tried again.
+const RADIO_CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Selects one host's part of a run on several hosts.
 #[derive(Clone, Debug)]
@@ -89,6 +96,23 @@ impl HostAssignment {
             replicas_per_phone: Some(config.count_phone_replicas()),
             phones: group_events(workload, phones.into_iter()),
         })
+    }
+
+    /// Call it once this host has recorded its phones' acknowledgments. On the operator's host, it returns when every host has.
+    /// A host shows that by stopping its radios: every host with phones has one, whose port stays open however late it is.
+    pub async fn synchronize_end(&self, cluster: &mut LocalCluster) -> Result<()> {
+        for radio in cluster.list_nodes(ProcessKind::Radio) {
+            cluster.kill_node(radio).await;
+        }
+        if !self.is_operator {
+            return Ok(());
+        }
+        let waits = cluster.setup.config.radios.iter().map(async |radio| {
+            let connect_to_radio = || tokio::time::timeout(RADIO_CONNECT_TIMEOUT, radio.address.connect());
+            let is_stopped = async || Ok(connect_to_radio().await?.is_err());
+            wait_until(&format!("the end of the host {}", radio.address.host), LATE_HOST_TIMEOUT, is_stopped).await
+        });
+        futures_util::future::join_all(waits).await.into_iter().collect()
     }
 }
 

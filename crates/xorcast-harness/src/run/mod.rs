@@ -48,8 +48,9 @@ const DRAIN_TIMEOUT_S: f64 = 180.0;
 const MULTI_HOST_DRAIN_S: f64 = 5.0;
 /// Exceeds the clock offset between hosts plus the time to ask for the leader.
 const MULTI_HOST_SELECTION_LEAD_S: f64 = 0.5;
-/// A coordinator's host waits this long for the operator's host to read the placement records.
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(180);
+/// A coordinator's host waits this long for the operator's host, which waits for the others, and then reads the placement
+/// records.
+const CLOSE_TIMEOUT: Duration = host_assignment::LATE_HOST_TIMEOUT.saturating_add(Duration::from_secs(180));
 
 #[derive(Clone, Debug)]
 pub struct RunOptions {
@@ -357,9 +358,7 @@ impl Run {
         let directory = &self.options.output_directory.clone().unwrap_or_else(|| self.cluster.get_directory().into());
         // The acknowledgments are written first, so that the state read afterwards must include all of them.
         let labels = &self.workload.phone_labels;
-        // A host that is behind its schedule can have later ones, which the operator's host has not waited for.
-        let ack_end_s = get_common_end_s(&self.workload, &self.options).unwrap_or(f64::INFINITY);
-        let request_indexes = records::write_client_records(&self.phone_pool, ack_end_s, labels, directory)?;
+        let request_indexes = records::write_client_records(&self.phone_pool, labels, directory)?;
         write_records(directory, labels, stalls)?;
         let get_delay_s =
             |record: &ReplayRecord| record.replayed_at_s - self.workload.events[record.event_index].time_s;
@@ -379,11 +378,15 @@ impl Run {
             self.phone_pool.kill_phones().await;
             tokio::time::sleep(PHASE_PROPAGATION_DELAY).await;
         }
+        records::write_node_records(&self.cluster, clock, labels, directory).await?;
+        if self.options.host.is_some() {
+            let result = self.assignment.synchronize_end(&mut self.cluster).await;
+            exits.extend(result.err());
+        }
         if self.assignment.is_operator {
             write_records(directory, labels, &self.versions)?;
             self.cluster.supervise_nodes(records::write_placement_state(&api, &self.workload, directory)).await?;
         }
-        records::write_node_records(&self.cluster, clock, labels, directory).await?;
         let statistics = serde_json::to_value(&self.statistics)?;
         let Some(host) = &self.options.host else {
             return Ok(Some(write_report(&self.workload, self.options.scheme, directory, statistics)?));

@@ -16,8 +16,7 @@ pub struct Observations {
     /// The time and the length of each prefix that the client has read of a request's clip.
     pub progress: BTreeMap<RequestTag, Vec<(f64, u64)>>,
     pub seeks: BTreeMap<RequestTag, SeekLog>,
-    /// With the times of their arrival.
-    pub placement_acks: Vec<(f64, PlacementAckRecord)>,
+    pub placement_acks: Vec<PlacementAckRecord>,
     pub replayed_events: Vec<ReplayRecord>,
     /// The index in `replayed_events` and the value of each change of consent that the process has yet to confirm.
     unconfirmed_consents: Vec<(usize, bool)>,

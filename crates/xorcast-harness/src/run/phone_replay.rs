@@ -444,7 +444,7 @@ impl PhoneReplay {
                 }
                 piece_counts.extend(holdings.iter().map(|holding| (holding.content, count_pieces(holding))));
                 let piece_count = piece_counts.values().sum();
-                observations.placement_acks.push((time_s, PlacementAckRecord { phone_id, sequence, piece_count }));
+                observations.placement_acks.push(PlacementAckRecord { phone_id, sequence, piece_count });
             }
             Event::Accepted { tag, rendition, .. } => {
                 let entry = observations.requests.entry(tag);

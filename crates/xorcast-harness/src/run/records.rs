@@ -38,14 +38,8 @@ pub fn prepare_output(directory: &Path) -> Result<()> {
 }
 
 /// Returns the event index of each row of requests.csv.
-pub fn write_client_records(
-    phone_pool: &PhonePool,
-    ack_end_s: f64,
-    labels: &PhoneLabels,
-    directory: &Path,
-) -> Result<Vec<u64>> {
-    let acks = phone_pool.map_observations(|phone| phone.placement_acks.clone()).flatten();
-    let acks = Vec::from_iter(acks.filter_map(|(time_s, ack)| (time_s <= ack_end_s).then_some(ack)));
+pub fn write_client_records(phone_pool: &PhonePool, labels: &PhoneLabels, directory: &Path) -> Result<Vec<u64>> {
+    let acks: Vec<_> = phone_pool.map_observations(|phone| phone.placement_acks.clone()).flatten().collect();
     write_records(directory, labels, &acks)?;
     let replays: Vec<_> = phone_pool.map_observations(|phone| phone.replayed_events.clone()).flatten().collect();
     write_records(directory, labels, &replays)?;

@@ -232,14 +232,7 @@ async fn interrupted_or_killed_run_leaves_no_process_or_file() {
     }
 }
 
-#[tokio::test]
-async fn results_of_two_hosts_merge_and_pass_the_check() {
-    let _permit = acquire_cluster_permit().await;
-    let directory = create_workload(|options| {
-        (options.segmented_delivery, options.low_rendition_ratio, options.seek_share) = (true, 0.125, 0.5);
-        options.faults.push("total-opt-out@20+1".parse().unwrap());
-    });
-    rewrite_ids(&directory);
+fn write_two_host_cluster(directory: &TempDir) {
     let mut topology = Topology::allocate_loopback(3, 2, 1).unwrap();
     topology.radios.push(RadioConfig { address: reserve_loopback_address().unwrap(), cells: 1..2 });
     // Two names of the loopback address emulate two hosts.
@@ -251,6 +244,17 @@ async fn results_of_two_hosts_merge_and_pass_the_check() {
         address.host = "localhost".to_owned();
     }
     ClusterSetup::generate(VenueParameters::reference(1), topology).unwrap().write_directory(directory.path()).unwrap();
+}
+
+#[tokio::test]
+async fn results_of_two_hosts_merge_and_pass_the_check() {
+    let _permit = acquire_cluster_permit().await;
+    let directory = create_workload(|options| {
+        (options.segmented_delivery, options.low_rendition_ratio, options.seek_share) = (true, 0.125, 0.5);
+        options.faults.push("total-opt-out@20+1".parse().unwrap());
+    });
+    rewrite_ids(&directory);
+    write_two_host_cluster(&directory);
 
     let start_time = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 20;
     let run_host = async |host: &str| {
@@ -275,6 +279,41 @@ async fn results_of_two_hosts_merge_and_pass_the_check() {
     replays.retain(|replay| replay.confirmed_at_s > Some(replay.replayed_at_s));
     assert!(replays.iter().any(|replay| matches!(workload.events[replay.event_index].kind, EventKind::OptOut { .. })));
     assert_results_have_workload_ids(&directory);
+}
+
+#[tokio::test]
+async fn placement_records_are_read_after_a_late_host_has_ended() {
+    let _permit = acquire_cluster_permit().await;
+    let directory = create_workload(|options| (options.unplaced_share, options.moving_share) = (0.0, 0.0));
+    write_two_host_cluster(&directory);
+    let workload = Workload::load(&directory.path().join("workload"), &[], 1).unwrap();
+    let start_time = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 20;
+    let [operator_host, late_host] = ["127.0.0.1", "localhost"].map(|host| {
+        let host_arguments = format!("--config cluster.toml --start-time {start_time} --host {host} --output {host}");
+        create_command(&directory, &format!("{RUN_ARGUMENTS} {host_arguments}")).stdout(Stdio::null()).spawn().unwrap()
+    });
+    let signal_late_host = async |signal: &str| {
+        let script = format!("kill -s {signal} {}", late_host.id().unwrap());
+        assert_success(&Command::new("sh").args(["-c", &script]).output().await.unwrap());
+    };
+    let pause_time_s = start_time as f64 + workload.get_last_deadline_s() - workload.get_start_time_s();
+    let pause_time = SystemTime::UNIX_EPOCH + Duration::from_secs_f64(pause_time_s);
+    tokio::time::sleep(pause_time.duration_since(SystemTime::now()).unwrap()).await;
+    signal_late_host("STOP").await;
+    let has_result = |name: &str| directory.path().join("127.0.0.1").join(name).exists();
+    let has_ended = async || Ok(has_result("senders.csv"));
+    let wait_result = wait_until("the operator's host", Duration::from_secs(60), has_ended).await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let has_read_early = has_result("placement_records.csv");
+    signal_late_host("CONT").await;
+    assert!(wait_result.is_ok() && !has_read_early, "{wait_result:?}");
+
+    for host in [operator_host, late_host] {
+        assert_success(&host.wait_with_output().await.unwrap());
+    }
+    assert_success(&run_command(&directory, "merge workload localhost 127.0.0.1 --output results").await);
+    let report = check_results(&directory.path().join("workload"), &directory.path().join("results"), &[]).unwrap();
+    assert!(report.has_passed(), "{report}");
 }
 
 #[tokio::test]
