@@ -47,6 +47,9 @@ pub(super) struct ClipEntry {
     pub(super) low_rendition: Option<ContentId>,
     pub(super) named_type: Option<MediaType>,
     pub(super) title: Option<String>,
+    /// The title that a take-down has removed. Only the figures of the current match show it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) removed_title: Option<String>,
     /// With the hash of its data.
     pub(super) poster: Option<(Hash, Poster)>,
     /// Of the current version, each with the hash of its text.
@@ -148,7 +151,8 @@ impl Catalog {
         for clip_id in clip_ids {
             self.retire_version(clip_id);
             let clip = self.get_clip_mut(clip_id);
-            (clip.title, clip.poster, clip.metadata, clip.taken_down_version) = (None, None, None, clip.version_count);
+            clip.removed_title = clip.title.take();
+            (clip.poster, clip.metadata, clip.taken_down_version) = (None, None, clip.version_count);
         }
         self.update_weight_sum();
         self.revision += clip_ids.len() as u64;

@@ -246,3 +246,16 @@ fn figures_of_the_latest_matches_survive_a_snapshot_and_a_restore() {
     restored.apply(&Command::ConfirmRestore);
     assert_eq!(restored.list_match_figures(), figures);
 }
+
+#[test]
+fn figures_name_a_clip_that_was_taken_down_during_their_match_by_its_title() {
+    let (mut state, mut publication) = (start_match(), create_publication("goal", 100, Some(1.0)));
+    publication.details.title = Some("1:0".into());
+    state.apply(&Command::Publish(vec![publication]));
+    add_viewers(&mut state, 0, 0..10, "goal");
+    state.apply(&Command::TakeDown { clip_ids: vec!["goal".into()] });
+    let get_title = |state: &VenueState| state.list_match_figures()[0].most_requested_clips[0].title.clone();
+    assert_eq!(get_title(&state).as_deref(), Some("1:0"));
+    state.apply(&Command::SetPhase(Phase::Placement));
+    assert_eq!((get_title(&state).as_deref(), state.get_clip_title("goal")), (Some("1:0"), None));
+}

@@ -27,7 +27,9 @@ impl VenueState {
 
     /// Call it before the current match's totals are reset.
     pub(in crate::state) fn store_match_figures(&mut self) {
-        let Some(figures) = self.build_match_figures() else { return };
+        let figures = self.build_match_figures();
+        self.catalog.clips.values_mut().for_each(|clip| clip.removed_title = None);
+        let Some(figures) = figures else { return };
         let past = &mut self.totals.past_figures.0;
         past.push_back(Arc::new(MatchFigures { has_ended: true, ..figures }));
         past.drain(..past.len().saturating_sub(MAX_MATCH_COUNT));
@@ -58,8 +60,9 @@ impl VenueState {
         })
     }
 
-    /// A takedown removes the title.
+    /// A taken-down clip has its last title until the match ends.
     pub fn get_clip_title(&self, clip_id: &str) -> Option<&str> {
-        self.catalog.clips.get(clip_id)?.title.as_deref()
+        let clip = self.catalog.clips.get(clip_id)?;
+        if clip.current.is_some() { clip.title.as_deref() } else { clip.removed_title.as_deref() }
     }
 }
