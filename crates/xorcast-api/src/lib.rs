@@ -9,8 +9,6 @@ mod client;
 mod clip_id;
 mod clip_values;
 mod connectivity;
-#[cfg(feature = "client")]
-mod dashboard;
 mod demand;
 mod expected_version;
 mod match_figures;
@@ -29,8 +27,6 @@ pub use client::{ApiClient, ApiError, DASHBOARD_PATH, DEFAULT_WAIT_TIMEOUT, Phas
 pub use clip_id::{KnownClipIds, compose_clip_id};
 pub use clip_values::*;
 pub use connectivity::*;
-#[cfg(feature = "client")]
-pub use dashboard::{DashboardProxy, EDITING_PATH, build_editing_router, build_page_headers};
 pub use demand::*;
 pub use expected_version::ExpectedVersion;
 pub use match_figures::*;

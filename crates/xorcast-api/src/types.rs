@@ -117,6 +117,9 @@ pub struct Status {
 pub struct ServerVersion {
     /// The program's version.
     pub version: String,
+    /// Servers work together only if it is equal. Releases before 0.5.0 omit it.
+    #[serde(default)]
+    pub protocol_version: u16,
     /// The revision of the cluster configuration that is in effect.
     pub config_revision: u64,
 }
@@ -143,7 +146,10 @@ impl Problem {
 /// Lists the problems of all `statuses`. Replicas can word one problem differently, but give it the same remedy.
 pub fn merge_problems<'a>(statuses: impl IntoIterator<Item = &'a Status>) -> Vec<&'a Problem> {
     let mut problems: Vec<&Problem> = Vec::new();
-    for status in statuses {
+    let statuses = Vec::from_iter(statuses);
+    // Servers of two protocols report each other as faulty, and an upgrade only goes forward.
+    let protocol_version = statuses.iter().map(|status| status.server_version.protocol_version).max();
+    for status in statuses.iter().filter(|status| Some(status.server_version.protocol_version) == protocol_version) {
         let is_new = |problem: &&Problem| problems.iter().all(|listed| listed.remedy != problem.remedy);
         problems.extend(status.problems.iter().filter(is_new).collect::<Vec<_>>());
     }
@@ -207,4 +213,30 @@ pub struct PhonePlacement {
 pub struct SeatImport {
     /// Indexed by cell.
     pub seat_counts: Vec<usize>,
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn replicas_of_an_earlier_protocol_do_not_advise_replacing_an_upgraded_one() {
+        let create_status = |server_version, remedy: &str| -> Status {
+            let status = json!({"replica": 0, "is_ready": true, "term": 1, "applied_log_index": 1, "replicas": [],
+                "planned_cells": [], "phase": "closed", "is_peering_enabled": true, "clip_count": 0,
+                "enrolled_phone_count": 0, "connected_phone_count": 0, "open_request_count": 0, "origins": [],
+                "lost_clip_count": 0, "problems": [{"summary": "", "remedy": remedy}], "server_version": server_version,
+                "origin_versions": [], "is_clock_wrong": false});
+            serde_json::from_value(status).unwrap()
+        };
+        let earlier = create_status(json!({"version": "0.4.0", "config_revision": 0}), "Replace replica 0");
+        let later = create_status(
+            json!({"version": "0.5.0", "protocol_version": 5, "config_revision": 0}),
+            "Replace replica 1",
+        );
+        assert_eq!(merge_problems([&earlier, &later, &earlier]), [&later.problems[0]]);
+        assert_eq!(merge_problems([&earlier, &earlier]), [&earlier.problems[0]]);
+    }
 }

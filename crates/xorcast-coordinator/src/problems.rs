@@ -158,7 +158,7 @@ fn list_incompatible_servers(role: &str, survey: &Survey) -> impl Iterator<Item 
         SampleError::Unreachable => None,
         SampleError::Incompatible => Some(Problem {
             summary: format!("The release of {role} {index} has another protocol, so it takes no part in the cluster"),
-            remedy: format!("Install the same release on {role} {index} as on the other servers"),
+            remedy: format!("Install release {} on {role} {index}", env!("CARGO_PKG_VERSION")),
         }),
         SampleError::Untrusted => Some(Problem {
             summary: format!("The keys of {role} {index} have been retired, or are those of another cluster"),
@@ -196,7 +196,11 @@ pub fn list_origin_versions(context: &Context) -> Vec<Option<ServerVersion>> {
 }
 
 pub fn describe_version(report: &NodeReport) -> ServerVersion {
-    ServerVersion { version: report.version.clone(), config_revision: report.config_revision }
+    ServerVersion {
+        version: report.version.clone(),
+        protocol_version: report.protocol_version,
+        config_revision: report.config_revision,
+    }
 }
 
 #[cfg(test)]

@@ -96,13 +96,13 @@ impl Claims {
     }
 
     /// Checks that the scope includes `required`.
-    pub fn require_scope(&self, required: Scope) -> Result<(), TokenError> {
+    pub fn require_scope(&self, required: Scope) -> Result<(), ScopeError> {
         let is_included = match (self.scope, required) {
             (Scope::Operator | Scope::Recovery, Scope::Operator | Scope::PhoneIssuer | Scope::Backup) => true,
             (Scope::Operator | Scope::Recovery | Scope::Editor, Scope::Editor | Scope::Viewer) => true,
             (scope, _) => scope == required,
         };
-        if is_included { Ok(()) } else { Err(TokenError::WrongScope) }
+        if is_included { Ok(()) } else { Err(ScopeError { required }) }
     }
 
     /// Returns whether the token stays valid until a request that is accepted now has been served.
@@ -143,6 +143,35 @@ pub enum TokenError {
     #[error("the token's scope does not permit this operation")]
     #[n(5)]
     WrongScope,
+}
+
+/// A [`TokenError::WrongScope`] that names the scopes which would be accepted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{}; expected {}", TokenError::WrongScope, self.describe_accepted_tokens())]
+pub struct ScopeError {
+    required: Scope,
+}
+
+impl ScopeError {
+    fn describe_accepted_tokens(&self) -> &'static str {
+        match self.required {
+            Scope::Operator => "an operator token",
+            Scope::Editor => "an editor or operator token",
+            Scope::Viewer => "a viewer, editor or operator token",
+            Scope::PhoneIssuer => "a phone-issuer or operator token",
+            Scope::Backup => "a backup or operator token",
+            Scope::Origin => "an origin's token",
+            Scope::Phone(_) => "the phone's own token",
+            Scope::Recovery => "a recovery token",
+            Scope::Archive => "an archive token",
+        }
+    }
+}
+
+impl From<ScopeError> for TokenError {
+    fn from(_: ScopeError) -> Self {
+        Self::WrongScope
+    }
 }
 
 /// The text of a token. `Debug` hides it.

@@ -131,7 +131,8 @@ async fn https_server_checks_the_token_scope() {
     let config = setup.config.clone();
     let address = &setup.config.origins[0].http_address;
     let handler = move |headers: HeaderMap| {
-        let result = authenticate_request(&headers, &config).and_then(|claims| claims.require_scope(Scope::Editor));
+        let result =
+            authenticate_request(&headers, &config).and_then(|claims| Ok(claims.require_scope(Scope::Editor)?));
         std::future::ready(result.map_err(TokenError::get_http_status))
     };
     let listener = HttpsListener::new(address.listen().unwrap(), &setup.origin.tls).unwrap();

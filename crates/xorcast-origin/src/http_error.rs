@@ -7,7 +7,7 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use xorcast_api::{ErrorBody, ErrorCode};
 use xorcast_coding::{ManifestError, parse_hash};
-use xorcast_net::TokenError;
+use xorcast_net::{ScopeError, TokenError};
 use xorcast_proto::{FetchRejection, Hash};
 
 use crate::disk_monitor::DiskFault;
@@ -43,6 +43,12 @@ impl IntoResponse for HttpError {
     fn into_response(self) -> Response {
         (self.status, [(header::CACHE_CONTROL, "no-store")], Json(ErrorBody { error: self.message, code: self.code }))
             .into_response()
+    }
+}
+
+impl From<ScopeError> for HttpError {
+    fn from(error: ScopeError) -> Self {
+        Self::new(StatusCode::FORBIDDEN, error)
     }
 }
 

@@ -16,7 +16,7 @@ use axum::response::IntoResponse;
 use futures_util::TryStreamExt;
 use tokio::sync::{Semaphore, oneshot};
 use xorcast_api::{ApiError, CONFIRMED_HEADER, ErrorCode, UploadQuery, UploadResult};
-use xorcast_editor::{Draft, DraftError, Editor, EditorError, LocalCopies, PublicationEvent, parse_clock_duration};
+use xorcast_editor::{Draft, DraftError, Editor, EditorError, PublicationEvent, parse_clock_duration};
 use xorcast_net::{HttpsEndpoint, Token, spawn_detached_thread};
 use xorcast_proto::{MediaType, validate_clip_id};
 use xorcast_validation::ValidationError;
@@ -71,12 +71,14 @@ pub async fn publish_body(
     let (mut sender, receiver) = oneshot::channel();
     // The editor's checks block, so they get their own thread and runtime.
     let run_publication = move || {
-        let (_permit, draft) = (running_permit, Draft { file: Some(file), ..draft });
+        let (_permit, draft) = (running_permit, Draft { file: Some(file.clone()), ..draft });
+        let rename_files =
+            |text: &str| copies.remove_directory_names(&text.replace(&*file.to_string_lossy(), "the request body"));
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let result = runtime.map_err(create_unavailable_error).and_then(|runtime| {
             runtime.block_on(async {
                 tokio::select! {
-                    result = publish_draft(&editor, draft, query.allow_type_change, &copies) => result,
+                    result = publish_draft(&editor, draft, query.allow_type_change, rename_files) => result,
                     () = sender.closed() => Err(create_unavailable_error("the client has left")),
                 }
             })
@@ -116,20 +118,21 @@ fn build_draft(clip_id: String, query: &UploadQuery) -> Result<Draft, HttpError>
     })
 }
 
+/// `rename_files` replaces the temporary paths in a message.
 async fn publish_draft(
     editor: &Editor,
     draft: Draft,
     allows_type_change: bool,
-    copies: &LocalCopies,
+    rename_files: impl Fn(&str) -> String,
 ) -> Result<UploadResult, HttpError> {
     let warnings = RefCell::new(Vec::new());
     let record_warning = |event| {
         if let PublicationEvent::Warning(text) = event {
-            warnings.borrow_mut().push(copies.remove_directory_names(&text));
+            warnings.borrow_mut().push(rename_files(&text));
         }
     };
     let result = editor.commit_drafts(vec![draft], &[], allows_type_change, Default::default(), record_warning).await;
-    let clip = result.map_err(|error| convert_editor_error(&error, copies))?.pop();
+    let clip = result.map_err(|error| convert_editor_error(&error, rename_files(&error.to_string())))?.pop();
     let clip = clip.ok_or_else(|| create_unavailable_error("the replica has returned no clip"))?;
     let mut warnings = [warnings.into_inner(), editor.list_origin_warnings()].concat();
     warnings.extend(editor.api.get_confirmation_warning().map(str::to_owned));
@@ -154,7 +157,7 @@ fn convert_body_error(error: io::Error) -> HttpError {
     HttpError::new(status, format!("cannot store the body: {error}"))
 }
 
-fn convert_editor_error(error: &EditorError, copies: &LocalCopies) -> HttpError {
+fn convert_editor_error(error: &EditorError, message: String) -> HttpError {
     let (status, code) = match error {
         EditorError::Api(ApiError::Rejected { status, code, .. }) => (*status, *code),
         EditorError::Api(_) | EditorError::Origin(_) => (503, None),
@@ -172,7 +175,6 @@ fn convert_editor_error(error: &EditorError, copies: &LocalCopies) -> HttpError 
     // The query's parameters are named like the command's options.
     let rename_option =
         |text: String, name: &str| text.replace(&format!("--{name}"), &format!("{}=true", name.replace('-', "_")));
-    let message = copies.remove_directory_names(&error.to_string());
     let message = ["allow-shorter", "allow-type-change", "allow-single-copy"].into_iter().fold(message, rename_option);
     HttpError::new(StatusCode::from_u16(status).unwrap_or(StatusCode::BAD_GATEWAY), message).with_code(code)
 }

@@ -38,7 +38,7 @@ impl RadioControlClient {
             servers.push((address, reader, writer));
         }
         // A server also accepts a phone's token, but then serves no control request.
-        operator_token.read_unverified_claims()?.require_scope(Scope::Operator)?;
+        operator_token.read_unverified_claims()?.require_scope(Scope::Operator).map_err(TokenError::from)?;
         Ok(Self { servers })
     }
 

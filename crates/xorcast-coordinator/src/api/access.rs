@@ -38,7 +38,8 @@ impl Permission {
             Self::Monitor | Self::View => "viewer",
             Self::Edit => "editor",
             Self::IssuePhoneTokens => "phone-issuer",
-            Self::Operate | Self::Export => "operator",
+            Self::Operate => "operator",
+            Self::Export => "backup",
             Self::ServeOrigin => "origin",
         }
     }

@@ -7,7 +7,7 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use xorcast_api::{ErrorBody, ErrorCode};
 use xorcast_control::CommandError;
-use xorcast_net::TokenError;
+use xorcast_net::{ScopeError, TokenError};
 
 /// A longer message quotes the request, and loses its middle.
 const MAX_MESSAGE_BYTES: usize = 4096;
@@ -47,6 +47,12 @@ impl HttpError {
     /// The client repeats the request until `dependency` has happened.
     pub fn for_wait(dependency: impl Display) -> Self {
         Self { is_waiting: true, ..Self::for_unavailable_service(format_args!("waiting for {dependency}")) }
+    }
+}
+
+impl From<ScopeError> for HttpError {
+    fn from(error: ScopeError) -> Self {
+        Self::new(StatusCode::FORBIDDEN, error)
     }
 }
 

@@ -152,7 +152,7 @@ fn build_router(context: Arc<Context>) -> Router {
         .route(OPENAPI_PATH, routing::get(get_document))
         .route(&xorcast_api::PUBLICATIONS_PATH.replace('{', "{*"), routing::any(reject_publication))
         .nest(
-            &[xorcast_api::DASHBOARD_PATH, xorcast_api::EDITING_PATH].concat(),
+            &[xorcast_api::DASHBOARD_PATH, xorcast_editor::EDITING_PATH].concat(),
             dashboard::build_editing_routes(context.clone()),
         )
         .layer(from_fn_with_state(context.clone(), classify_connection))

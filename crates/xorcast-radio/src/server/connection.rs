@@ -57,7 +57,7 @@ async fn serve_client(server: &ServerState, client: Client) -> Result<(), Connec
 async fn authenticate_client(server: &ServerState, stream: AcceptedStream) -> Result<(Claims, Client), ConnectError> {
     let authorize = |claims: Claims| match server.revocations.check_claims(claims)?.scope {
         Scope::Phone(phone) => Ok((claims, Some(phone))),
-        _ => claims.require_scope(Scope::Operator).map(|()| (claims, None)),
+        _ => claims.require_scope(Scope::Operator).map(|()| (claims, None)).map_err(TokenError::from),
     };
     Ok(match server.acceptor.accept_stream(stream, authorize).await? {
         ((claims, Some(phone)), stream) => (claims, Client::Phone(phone, stream.into_inner().0.into_socket())),

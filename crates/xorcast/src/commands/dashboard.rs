@@ -4,8 +4,9 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use serde_json::json;
-use xorcast_api::{ApiClient, DashboardProxy};
+use xorcast_api::ApiClient;
 use xorcast_config::ClusterConfig;
+use xorcast_editor::DashboardProxy;
 use xorcast_net::Token;
 
 use crate::api_command::{ApiArguments, block_on};

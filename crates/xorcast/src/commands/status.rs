@@ -5,12 +5,12 @@ use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use tokio::task::JoinSet;
-use xorcast_api::{ApiClient, ApiError, Problem, Status};
+use xorcast_api::{ApiClient, ApiError, ErrorBody, Problem, Status};
 use xorcast_cluster::ClusterSampler;
-use xorcast_config::ClusterConfig;
-use xorcast_net::Token;
+use xorcast_config::{ClusterConfig, ServerId, ServerRole};
+use xorcast_net::{Token, build_https_client};
 use xorcast_proto::{ReleaseVersion, ReplicaIndex};
-use xorcast_rollout::ROLLOUT_POLL_INTERVAL;
+use xorcast_rollout::{Dependency, ROLLOUT_POLL_INTERVAL};
 
 use crate::api_command::{ApiArguments, block_on, format_table};
 use crate::wait_arguments::create_wait_reporter;
@@ -75,6 +75,10 @@ async fn wait_for_redundancy(config: &ClusterConfig, token: &Token, timeout: Dur
     let (deadline, report_wait) = (Instant::now() + timeout, create_wait_reporter());
     loop {
         let dependency = match sampler.fetch_survey().await.find_missing_redundancy() {
+            Some(dependency @ Dependency::Readiness(server)) => {
+                let cause = fetch_unready_cause(config, server).await;
+                Some(format!("{dependency}{}", cause.map(|cause| format!(" ({cause})")).unwrap_or_default()))
+            }
             Some(dependency) => Some(dependency.to_string()),
             None => find_missing_service(&fetch_reports(client.clone(), config.coordinators.len()).await?, config),
         };
@@ -82,6 +86,16 @@ async fn wait_for_redundancy(config: &ClusterConfig, token: &Token, timeout: Dur
         anyhow::ensure!(Instant::now() < deadline, "still waiting for {dependency} after {timeout:?}");
         report_wait(&format!("waiting for {dependency}"));
         tokio::time::sleep(ROLLOUT_POLL_INTERVAL).await;
+    }
+}
+
+/// Returns why a server that a survey has found not to be ready is not, unless it no longer answers.
+async fn fetch_unready_cause(config: &ClusterConfig, ServerId { role, index }: ServerId) -> Option<String> {
+    let url = config.list_http_addresses(role)[index].format_url("/readyz");
+    let response = build_https_client(config, role, None).ok()?.get(url).timeout(STATUS_TIMEOUT).send().await.ok()?;
+    match response.status().is_success() {
+        true => (role == ServerRole::Origin).then(|| "no replica has its report yet".to_owned()),
+        false => response.json().await.ok().map(|body: ErrorBody| body.error),
     }
 }
 

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use xorcast_api::{Problem, Status, list_link_problems, merge_problems};
 use xorcast_dashboard::Severity::{Critical, Warning};
 use xorcast_dashboard::{Alert, CellView, format_count};
+use xorcast_editor::create_alert;
 use xorcast_proto::ReplicaIndex;
 
 use super::cell_faults::CellFault;
@@ -17,7 +18,7 @@ const MAX_NAMED_CELL_COUNT: usize = 8;
 pub fn list_alerts(status: &Status, observations: &Observations, cells: &[CellView]) -> Vec<Alert> {
     let mut alerts = list_replica_alerts(status, observations);
     let statuses = [status].into_iter().chain(observations.replicas.iter().flatten().map(|sample| &sample.status));
-    alerts.extend(merge_problems(statuses.clone()).into_iter().map(Alert::from));
+    alerts.extend(merge_problems(statuses.clone()).into_iter().map(create_alert));
     let servers = statuses.map(|status| &status.server_version).chain(status.origin_versions.iter().flatten());
     let versions = Vec::from_iter(servers.map(|server| server.version.as_str()).collect::<BTreeSet<_>>());
     if versions.len() > 1 {
@@ -59,7 +60,7 @@ fn list_replica_alerts(status: &Status, observations: &Observations) -> Vec<Aler
     }
     // The loop below names this replica's own links.
     let others = Vec::from_iter(statuses.clone().flatten().filter(|other| other.replica != status.replica));
-    alerts.extend(list_link_problems(&others).iter().map(Alert::from));
+    alerts.extend(list_link_problems(&others).iter().map(create_alert));
     for (index, other) in statuses.enumerate() {
         let has_heartbeats = status.replicas.get(index).is_some_and(|replica| replica.is_reachable);
         let (summary, remedy) = match other {
@@ -68,7 +69,7 @@ fn list_replica_alerts(status: &Status, observations: &Observations) -> Vec<Aler
                 format!("Open its `api_address` to replica {}; its cells are missing from this page.", status.replica),
             ),
             None => {
-                alerts.push(Alert::from(&Problem::for_unreachable_replica(ReplicaIndex(index as u8))));
+                alerts.push(create_alert(&Problem::for_unreachable_replica(ReplicaIndex(index as u8))));
                 continue;
             }
             Some(other) if !other.is_ready => {

@@ -16,8 +16,9 @@ use axum::response::{Html, IntoResponse, Response};
 use axum::{Json, Router};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::Deserialize;
-use xorcast_api::{DASHBOARD_PATH, Phase, build_editing_router, build_page_headers};
+use xorcast_api::{DASHBOARD_PATH, Phase};
 use xorcast_dashboard::{VenueView, format_count, render_editor_page, render_matches_page};
+use xorcast_editor::{build_editing_router, build_page_headers};
 
 use self::alerts::list_alerts;
 use self::matches::describe_match;

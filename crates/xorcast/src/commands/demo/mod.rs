@@ -57,9 +57,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         RunOptions { scheme, trace_frames: true, tolerates_exits: keeps_running, ..harness.build_options(output)? };
     run_with_progress(options.progress.subscribe(), async {
         let mut run = Run::start(workload.clone(), options).await?;
-        let dashboard =
-            xorcast_api::DashboardProxy::start(run.cluster.operator.api.clone(), run.cluster.setup.config.clone(), 0)
-                .await?;
+        let dashboard = xorcast_editor::DashboardProxy::start(
+            run.cluster.operator.api.clone(),
+            run.cluster.setup.config.clone(),
+            0,
+        )
+        .await?;
         let token_path = xorcast_cluster::SecretFile::OperatorToken.get_path(&run.cluster.get_config_path());
         println!(
             "Dashboard: {}\nTo edit there, sign in with the text of {}\n",

@@ -365,3 +365,28 @@ async fn taken_down_segment_of_a_lone_playlist_names_no_other_clip() -> Result<(
     assert_eq!(editor.list_clips().await?, json!({"goal": [1, 5, 1.0]}));
     Ok(())
 }
+
+#[tokio::test]
+async fn dashboard_takes_down_the_files_of_a_lone_playlist() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let editor = Editor::start().await?;
+    let LocalCluster { setup, operator, .. } = &editor.cluster;
+    let files =
+        [("list", "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXTINF:2,\npart.ts\n"), ("part", "segment"), ("goal", "other")];
+    let create_clip = |(id, text): (&str, &'static str)| ClipContent {
+        clip_id: id.into(),
+        content: text.into(),
+        forecast_weight: 1.0,
+    };
+    operator.publish_clips(files.map(create_clip)).await?;
+    let details = xorcast_api::ClipDetails { media_type: Some(MediaType::HlsPlaylist), ..Default::default() };
+    let update = xorcast_api::ClipUpdate { clip_id: "list".into(), version: 1, manifest: None, details };
+    operator.api.update_clips(&[update]).await?;
+
+    let token = setup.issue_token(xorcast_net::Scope::Editor);
+    let client = xorcast_net::build_https_client(&setup.config, xorcast_config::ServerRole::Coordinator, Some(&token))?;
+    let url = setup.config.coordinators[0].api_address.format_url(xorcast_api::DASHBOARD_PATH);
+    client.post(format!("{url}/api/takedown")).json("list").send().await?.error_for_status()?;
+    assert_eq!(editor.list_clips().await?, json!({"goal": [1, 5, 1.0]}));
+    Ok(())
+}

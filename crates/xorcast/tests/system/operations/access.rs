@@ -28,6 +28,9 @@ async fn revocation_covers_issued_tokens_and_the_log_has_every_value() {
         for command in status 'token list' 'token issue viewer' 'token issue phone-issuer'; do
             expect_error 'scope does not permit' xorcast $command --token-file backend.token
         done
+        expect_error 'expected a backup or operator token' xorcast backup refused.backup --token-file backend.token
+        curl -sS --cacert ca.pem -H "Authorization: Bearer $(cat backend.token)" ${origin_urls[0]}/metrics |
+            grep 'expected a viewer, editor or operator token'
         expect_error 'only an operator can revoke it' xorcast token revoke $(cat caller.id) --token-file backend.token
 
         publish_clip goal

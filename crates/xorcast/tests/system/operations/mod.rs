@@ -117,6 +117,18 @@ async fn run_cluster_script(script: &str) -> String {
     run_script(directory.path(), &format!("{variables}\n{FUNCTIONS}\n{script}\n{STOP_JOBS}"))
 }
 
+#[tokio::test]
+async fn status_names_why_a_server_is_not_ready() {
+    run_cluster_script(
+        r#"
+        start_origin 0
+        wait_until "curl -fsS --cacert ca.pem ${origin_urls[0]}/healthz"
+        expect_error 'origin 0 to become ready (the origin cannot read the match phase' xorcast status --wait 1s
+        "#,
+    )
+    .await;
+}
+
 /// Linux answers on every address of 127.0.0.0/8, so a server can move and keep its reserved ports.
 #[cfg(target_os = "linux")]
 #[tokio::test]

@@ -39,6 +39,7 @@ async fn file_url_pipe_and_request_body_give_one_clip_with_generated_files() {
 
         head -c 100000 file.mp4 > cut.mp4
         upload cut.mp4 half-1/body 2>&1 | grep 'error: 422'
+        upload cut.mp4 half-1/body 2>&1 | grep 'cannot read the request body'
         upload file.mp4 'half-1/body?titel=a' 2>&1 | grep 'unknown field `titel`'
         expect_error 'pass --id' xorcast clip publish - < file.mp4
         expect_error 'cannot read standard input' xorcast clip replace pipe - < cut.mp4

@@ -8,7 +8,7 @@ mod upload;
 use axum::http::{HeaderName, header};
 
 pub use self::editing::{EDITING_PATH, build_editing_router};
-pub use self::proxy::DashboardProxy;
+pub use self::proxy::{DashboardProxy, create_alert};
 
 /// Keeps a page out of caches and of other sites' frames, and its URL out of `Referer` headers.
 pub fn build_page_headers() -> [(HeaderName, &'static str); 4] {

@@ -8,6 +8,7 @@ use axum::extract::{Path, RawQuery};
 use axum::http::{HeaderMap, StatusCode, header};
 use futures_util::future::select_ok;
 use serde::Deserialize;
+use xorcast_api::{ApiError, ErrorBody, KnownClipIds, PUBLICATIONS_PATH, UPLOAD_CHECK_PATH, UploadResult};
 use xorcast_coding::validate_clip_size;
 use xorcast_config::{Address, ServerRole};
 use xorcast_net::build_https_client;
@@ -15,7 +16,6 @@ use xorcast_proto::{validate_clip_id, validate_title};
 
 use super::editing::{Caller, ClipRow};
 use super::error::EditingError;
-use crate::{ApiError, ErrorBody, KnownClipIds, PUBLICATIONS_PATH, UPLOAD_CHECK_PATH, UploadResult};
 
 const CHECK_TIMEOUT: Duration = Duration::from_secs(15);
 /// Covers the upload, ffmpeg and the commit. It ends the wait for an origin that has been paused.

@@ -3,8 +3,9 @@
 use axum::Json;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
+use xorcast_api::{ApiError, ErrorBody, PhaseError};
 
-use crate::{ApiError, ErrorBody, PhaseError};
+use crate::EditorError;
 
 pub(super) struct EditingError {
     pub(super) status: StatusCode,
@@ -35,6 +36,15 @@ impl From<PhaseError> for EditingError {
         match error {
             PhaseError::Api(error) => error.into(),
             PhaseError::OnlyClosed(_) => Self::new(StatusCode::CONFLICT, error),
+        }
+    }
+}
+
+impl From<EditorError> for EditingError {
+    fn from(error: EditorError) -> Self {
+        match error {
+            EditorError::Api(error) => error.into(),
+            _ => Self::new(StatusCode::SERVICE_UNAVAILABLE, error),
         }
     }
 }

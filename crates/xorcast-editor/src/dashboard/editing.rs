@@ -12,19 +12,20 @@ use axum::http::{StatusCode, header};
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
+use xorcast_api::{ApiClient, Clip, ClipDetails, ClipTime, ClipUpdate, Phase};
 use xorcast_config::ClusterConfig;
 use xorcast_net::{Scope, Token, TokenError};
 
 use super::error::EditingError;
 use super::upload::{check_upload, forward_upload};
-use crate::{ApiClient, Clip, ClipDetails, ClipTime, ClipUpdate, Phase};
+use crate::{Editor, EditorError};
 
 /// Where the routes are mounted, below the page's path.
 pub const EDITING_PATH: &str = "/api";
 
 type ConfigSource = Arc<dyn Fn() -> Arc<ClusterConfig> + Send + Sync>;
 /// The response to a write has its warnings.
-type WriteResult = Result<Json<Vec<&'static str>>, EditingError>;
+type WriteResult = Result<Json<Vec<String>>, EditingError>;
 
 /// `get_config` returns the latest configuration of the cluster.
 pub fn build_editing_router<S>(get_config: impl Fn() -> Arc<ClusterConfig> + Send + Sync + 'static) -> Router<S> {
@@ -55,9 +56,7 @@ impl FromRequestParts<ConfigSource> for Caller {
         let token = header.and_then(|text| text.strip_prefix("Bearer ")).ok_or(TokenError::Missing);
         let token = Token::from(token.map_err(reject_token)?);
         let claims = token.read_unverified_claims().map_err(reject_token)?;
-        claims.require_scope(Scope::Editor).map_err(|error| {
-            EditingError::new(StatusCode::FORBIDDEN, format!("{error}; expected an editor or operator token"))
-        })?;
+        claims.require_scope(Scope::Editor).map_err(|error| EditingError::new(StatusCode::FORBIDDEN, error))?;
         let config = get_config();
         let api = ApiClient::for_cluster(&config, &token);
         let api = api.map_err(|error| EditingError::new(StatusCode::INTERNAL_SERVER_ERROR, error))?;
@@ -115,9 +114,17 @@ async fn set_title(Caller { api, .. }: Caller, Json(change): Json<TitleChange>) 
     Ok(list_warnings(&api))
 }
 
-async fn take_down_clip(Caller { api, .. }: Caller, Json(clip_id): Json<String>) -> WriteResult {
-    api.take_down_clips(&[clip_id]).await?;
-    Ok(list_warnings(&api))
+async fn take_down_clip(Caller { config, token, .. }: Caller, Json(clip_id): Json<String>) -> WriteResult {
+    let editor = Editor::new(&config, &token);
+    let editor = editor.map_err(|error| EditingError::new(StatusCode::INTERNAL_SERVER_ERROR, error))?;
+    let result = editor.take_down_clips(&[clip_id]).await;
+    let mut warnings = list_warnings(&editor.api);
+    match result {
+        Ok(_) => {}
+        Err(error @ EditorError::FilesRemain(_)) => warnings.push(error.to_string()),
+        Err(error) => return Err(error.into()),
+    }
+    Ok(warnings)
 }
 
 async fn set_phase(Caller { api, .. }: Caller, Json(phase): Json<Phase>) -> WriteResult {
@@ -125,6 +132,6 @@ async fn set_phase(Caller { api, .. }: Caller, Json(phase): Json<Phase>) -> Writ
     Ok(list_warnings(&api))
 }
 
-fn list_warnings(api: &ApiClient) -> Json<Vec<&'static str>> {
-    Json(Vec::from_iter(api.get_confirmation_warning()))
+fn list_warnings(api: &ApiClient) -> Json<Vec<String>> {
+    Json(Vec::from_iter(api.get_confirmation_warning().map(str::to_owned)))
 }

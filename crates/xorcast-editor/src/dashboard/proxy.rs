@@ -15,12 +15,12 @@ use axum::routing::get;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
+use xorcast_api::{ApiClient, Problem, merge_problems};
 use xorcast_config::ClusterConfig;
 use xorcast_dashboard::{Alert, Severity, render_message_page};
 use xorcast_net::{HttpListener, generate_random_bytes, serve_http};
 
 use super::{EDITING_PATH, build_editing_router, build_page_headers};
-use crate::{ApiClient, Problem, merge_problems};
 
 type Cluster = (ApiClient, Arc<ClusterConfig>);
 
@@ -61,10 +61,8 @@ impl DashboardProxy {
     }
 }
 
-impl From<&Problem> for Alert {
-    fn from(Problem { summary, remedy }: &Problem) -> Self {
-        Self::new(Severity::Critical, summary, format!("{remedy}."))
-    }
+pub fn create_alert(Problem { summary, remedy }: &Problem) -> Alert {
+    Alert::new(Severity::Critical, summary, format!("{remedy}."))
 }
 
 async fn forward_page(
@@ -77,7 +75,7 @@ async fn forward_page(
         Err(error) => {
             // A replica that is not ready has no page, but knows what it waits for.
             let statuses = client.list_replica_statuses().await;
-            let causes: Vec<_> = merge_problems(&statuses).into_iter().map(Alert::from).collect();
+            let causes: Vec<_> = merge_problems(&statuses).into_iter().map(create_alert).collect();
             (StatusCode::BAD_GATEWAY, render_message_page(&error.to_string(), &causes))
         }
     };
