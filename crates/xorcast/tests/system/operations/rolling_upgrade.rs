@@ -1,8 +1,8 @@
-//! Upgrades a cluster under load to the later release that `scripts/check-upgrade` builds.
+//! Upgrades a cluster under load from the earlier release, or to the later one, that `scripts/check-upgrade` builds.
 
 use std::path::Path;
 
-use super::under_load::run_load_script;
+use super::under_load::{run_load_script, run_load_script_with_setup};
 
 #[tokio::test]
 #[ignore = "scripts/check-upgrade builds the later executable, and runs this test"]
@@ -54,4 +54,34 @@ async fn servers_upgrade_one_at_a_time_and_serve_phones_of_both_releases() {
     "#;
     let variables = format!("later_executable='{}'; own_version={}", executable.display(), env!("CARGO_PKG_VERSION"));
     run_load_script(&format!("{variables}{script}")).await;
+}
+
+#[tokio::test]
+#[ignore = "`scripts/check-upgrade --from` provides the earlier executable, and runs this test"]
+async fn cluster_and_phones_of_an_earlier_release_work_with_this_one() {
+    let executable = std::env::var("XORCAST_EARLIER_EXECUTABLE").expect("run scripts/check-upgrade --from");
+    let setup = r#"
+        mkdir earlier; ln -s "$earlier_executable" earlier/xorcast
+        own_path=$PATH; PATH=$PWD/earlier:$PATH
+        run_own() { PATH=$own_path "$@"; }
+        # The earlier release refuses a file with keys that it does not write itself.
+        xorcast init earlier/cluster
+        awk 'NR == FNR { known[$1]; next } $2 != "=" || $1 in known' earlier/cluster/cluster.toml cluster.toml > known.toml
+        mv known.toml cluster.toml
+    "#;
+    let script = r#"
+        xorcast token issue phone --phone-id 13 > own-phone.token
+        phone=own-phone run_own start_phone --config hosts/app/cluster.toml --quota-bytes 200000
+        for server in origin-{0,1} radio-0 coordinator-{0,1,2}; do
+            wait_for_load
+            stop_process ${pids[$server]}; run_own start_server $server
+            xorcast status --wait; run_own xorcast status --wait
+            publish_clip $server
+            for name in phone-1 own-phone; do phone=$name watch_clip $server --retry 30 --retry-delay 1; done
+        done
+        run_own xorcast config set origin_mbit_s=0.6
+        run_own wait_for_load
+        check_outcomes 20
+    "#;
+    run_load_script_with_setup(&format!("earlier_executable='{executable}'{setup}"), script).await;
 }

@@ -44,7 +44,12 @@ const START_LOAD: &str = r#"
 "#;
 
 pub(super) async fn run_load_script(script: &str) {
-    let output = run_cluster_script(&format!("{START_LOAD}\n{script}")).await;
+    run_load_script_with_setup("", script).await;
+}
+
+/// `setup` runs before any server starts.
+pub(super) async fn run_load_script_with_setup(setup: &str, script: &str) {
+    let output = run_cluster_script(&format!("{setup}\n{START_LOAD}\n{script}")).await;
     println!("{}", output.lines().rfind(|line| line.ends_with(" refused")).unwrap());
 }
 
