@@ -19,7 +19,8 @@ pub struct Arguments {
     /// Host of each coordinator replica, normally 3 or 5.
     #[arg(long, value_name = "HOSTS", value_delimiter = ',', default_value = "127.0.0.1,127.0.0.1,127.0.0.1")]
     coordinators: Vec<String>,
-    /// Connect each phone to only this many replicas, at least 2, to save their open files [default: all].
+    /// Connect each phone to only this many replicas, at least 2, to save their open files [default: all of three;
+    /// of five, as many as give each at most 15,000 connections].
     #[arg(long, value_name = "COUNT")]
     replicas_per_phone: Option<usize>,
     /// Host of each origin.
