@@ -440,7 +440,9 @@ impl<S: PieceSource> Origin<S> {
         let (budget, previous_rate) = (self.shares.budget, self.share_limiter.get_rate());
         let rate = budget.get_rate(self.shares.count_held_shares(now));
         self.share_limiter.max_window_bytes = budget.total_rate as u64;
-        self.share_limiter.update_rate(now, rate, if rate > 0.0 { budget.get_max_credit(rate) } else { 0.0 });
+        // The margin allows for the credit of a piece at an origin without shares.
+        let max_credit = if budget.is_exclusive && rate == 0.0 { 0.0 } else { budget.get_max_credit(rate) };
+        self.share_limiter.update_rate(now, rate, max_credit);
         if budget.is_exclusive && previous_rate == 0.0 {
             self.share_limiter.take_over();
         }
@@ -608,6 +610,7 @@ impl<S: PieceSource> Origin<S> {
             self.is_rejection_next = true;
             if is_finished {
                 self.queue.remove(key);
+                self.shares.schedule_review(now);
             }
         }
     }

@@ -9,8 +9,12 @@ use crate::transfer::count_wire_bytes;
 
 /// A chunk holds at most this many bytes, unless one piece is larger.
 const MAX_CHUNK_BYTES: f64 = 256.0 * 1024.0;
-/// If one piece for each origin exceeds this fraction of a second's cap, the origins send one at a time.
-const MAX_PIECE_FRACTION: f64 = 0.03;
+/// If one piece for each origin exceeds a fraction of a second's cap, the origins send one at a time. That wastes more
+/// with more origins, so the fraction is this much for each origin.
+const PIECE_FRACTION_PER_ORIGIN: f64 = 0.006;
+/// Limits on that fraction. With the upper one, the shares still have the 90% of the cap that admission books.
+const MIN_PIECE_FRACTION: f64 = 0.03;
+const MAX_PIECE_FRACTION: f64 = 0.07;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Budget {
@@ -33,7 +37,8 @@ impl Budget {
         let (cap, piece_bytes) = (config.cap_bytes_per_second, config.charged_geometry.piece_bytes());
         let (origin_count, link_rate) = (f64::from(config.origin_count), config.link_bytes_per_second.unwrap_or(cap));
         let piece_margin = origin_count * count_wire_bytes(piece_bytes) as f64;
-        let is_exclusive = config.origin_count == 1 || piece_margin > cap * MAX_PIECE_FRACTION;
+        let piece_fraction = (origin_count * PIECE_FRACTION_PER_ORIGIN).clamp(MIN_PIECE_FRACTION, MAX_PIECE_FRACTION);
+        let is_exclusive = config.origin_count == 1 || piece_margin > cap * piece_fraction;
         let (base_fraction, burst_s, chunk_s) = match is_exclusive {
             true => (if config.origin_count == 1 { 0.0 } else { 0.01 }, 0.025, 0.02),
             false => (0.005, 0.008, 0.012),

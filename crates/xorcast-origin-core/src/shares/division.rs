@@ -2,6 +2,7 @@
 //!
 //! Shares go to the priorities in order, and within one in proportion to the rates that its deadlines require. No origin gets
 //! more than it can send at once, so a phone that does not read takes none from another. The rest is divided evenly.
+//! A share that its origin can use moves only for a much more urgent demand, because queues change faster than shares.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -12,8 +13,11 @@ use xorcast_proto::{Priority, Timestamp};
 use super::{Budget, SHARE_COUNT, SHARE_REQUEST_INTERVAL, ShareSet};
 
 const PRIORITY_COUNT: usize = Priority::Fill as usize + 1;
-/// A move idles a share for a round of requests, so a busy origin yields none until another lacks more than 1 in this many.
-const TOLERATED_DEFICIT_DIVISOR: usize = 8;
+/// A move idles a share. So an origin takes one that another can use only if it is still the more urgent with its rates
+/// divided by this. It thus takes what sends its backlog in this many request intervals, or what its deadlines require.
+const CHALLENGER_DIVISOR: u64 = 6;
+/// Replaces [`CHALLENGER_DIVISOR`] between two rescues, whose deadlines need their proportions.
+const RESCUE_CHALLENGER_DIVISOR: f64 = 1.25;
 /// While origins send one at a time, a move costs a piece, so another's deadlines must require this multiple of the holder's rate.
 const EXCLUSIVE_HOLDER_WEIGHT: u64 = 4;
 
@@ -62,11 +66,27 @@ pub(super) struct ShareClaim {
     pub demand: Demand,
 }
 
+/// The priority that a share would serve, and its quotient in Sainte-Laguë's apportionment. Greater is more urgent.
+type Urgency = (Reverse<usize>, u64);
+
 impl ShareClaim {
-    /// Returns the shares that the first `priority_count` priorities can use.
-    fn count_usable_shares(&self, priority_count: usize, share_rate: u64) -> usize {
-        let rates = self.demand.0[..priority_count].iter().map(|backlog| backlog.usable_rate);
-        rates.fold(0, u64::saturating_add).div_ceil(share_rate.max(1)).min(self.max_share_count as u64) as usize
+    /// Returns the urgency of the share after the first `share_count`, or `None` if the origin could not use it.
+    /// `is_contested` states that another origin uses the share.
+    fn measure_urgency(&self, share_count: usize, share_rate: u64, is_contested: bool) -> Option<Urgency> {
+        let divisor = if is_contested { CHALLENGER_DIVISOR } else { 1 };
+        let (mut usable_rate, mut earlier_count) = (0_u64, 0);
+        for (priority, backlog) in self.demand.0.iter().enumerate().filter(|_| share_count < self.max_share_count) {
+            usable_rate = usable_rate.saturating_add(backlog.required_rate.max(backlog.usable_rate / divisor));
+            let usable_count = usable_rate.div_ceil(share_rate.max(1)) as usize;
+            if share_count < usable_count {
+                let is_contested_rescue = is_contested && priority == Priority::Rescue as usize;
+                let divisor = if is_contested_rescue { RESCUE_CHALLENGER_DIVISOR } else { divisor as f64 };
+                let quotient = backlog.required_rate as f64 / divisor / (2 * (share_count - earlier_count) + 1) as f64;
+                return Some((Reverse(priority), quotient as u64));
+            }
+            earlier_count = usable_count;
+        }
+        None
     }
 }
 
@@ -89,20 +109,32 @@ pub(super) fn count_shares(claims: &[ShareClaim], budget: &Budget) -> Vec<usize>
 
 /// A share has `share_rate` bytes per second.
 fn divide_shares(claims: &[ShareClaim], share_rate: u64) -> Vec<usize> {
-    let (mut counts, mut free_count) = (vec![0; claims.len()], SHARE_COUNT);
-    for priority in 0..PRIORITY_COUNT {
-        let earlier_counts = counts.clone();
-        let limits = Vec::from_iter(claims.iter().map(|claim| claim.count_usable_shares(priority + 1, share_rate)));
-        while free_count > 0 {
-            // Sainte-Laguë's apportionment.
-            let get_quotient = |&index: &usize| {
-                claims[index].demand.0[priority].required_rate
-                    / (2 * (counts[index] - earlier_counts[index]) as u64 + 1)
-            };
-            let indexes = (0..claims.len()).filter(|&index| counts[index] < limits[index]);
-            let Some(index) = indexes.max_by_key(get_quotient) else { break };
-            (counts[index], free_count) = (counts[index] + 1, free_count - 1);
-        }
+    let measure_urgency =
+        |index: usize, count, is_contested| claims[index].measure_urgency(count, share_rate, is_contested);
+    let count_usable_shares = |(index, shares): (usize, ShareSet)| {
+        (0..shares.len()).take_while(|&count| measure_urgency(index, count, false).is_some()).count()
+    };
+    let mut counts = Vec::from_iter(resolve_conflicts(claims).0.into_iter().enumerate().map(count_usable_shares));
+    let find_challenger = |counts: &[usize], is_contested| {
+        (0..claims.len()).filter_map(|index| Some((measure_urgency(index, counts[index], is_contested)?, index))).max()
+    };
+    let mut free_count = SHARE_COUNT - counts.iter().sum::<usize>();
+    while free_count > 0
+        && let Some((_, index)) = find_challenger(&counts, false)
+    {
+        (counts[index], free_count) = (counts[index] + 1, free_count - 1);
+    }
+    for _ in 0..SHARE_COUNT {
+        let measure_last_share =
+            |index| Some((measure_urgency(index, usize::checked_sub(counts[index], 1)?, false)?, index));
+        let holder = (0..claims.len()).filter_map(measure_last_share).min();
+        let Some(((_, challenger), (_, holder))) =
+            find_challenger(&counts, true).zip(holder).filter(|(challenger, holder)| challenger.0 > holder.0)
+        else {
+            break;
+        };
+        counts[holder] -= 1;
+        counts[challenger] += 1;
     }
     for _ in 0..free_count {
         let indexes = (0..claims.len()).filter(|&index| counts[index] < claims[index].max_share_count);
@@ -111,18 +143,24 @@ fn divide_shares(claims: &[ShareClaim], share_rate: u64) -> Vec<usize> {
     counts
 }
 
+/// Returns each origin's shares, and those that nobody claims. Of two claims on a share, the holder's remains, or else
+/// that of the lower index.
+fn resolve_conflicts(claims: &[ShareClaim]) -> (Vec<ShareSet>, ShareSet) {
+    let (mut shares, mut free_shares) = (vec![ShareSet::default(); claims.len()], !ShareSet::default());
+    let held_shares = claims.iter().map(|claim| claim.held_shares).enumerate();
+    for (index, claimed_shares) in held_shares.chain(claims.iter().map(|claim| claim.claimed_shares).enumerate()) {
+        shares[index] = shares[index] | (claimed_shares & free_shares);
+        free_shares = free_shares & !claimed_shares;
+    }
+    (shares, free_shares)
+}
+
 /// Returns the shares that `claims[own_position]` claims next. `claims` are in the order of the origins' indexes.
 pub(super) fn select_shares(claims: &[ShareClaim], own_position: usize, budget: &Budget) -> ShareSet {
     let (own_claim, counts) = (claims[own_position], count_shares(claims, budget));
-    // Of two claims on a share, the holder's remains, or else that of the lower index.
-    let all_held_shares = claims.iter().fold(ShareSet::default(), |shares, claim| shares | claim.held_shares);
-    let mut free_shares = !all_held_shares;
-    let remove_conflicts = |claim: &ShareClaim| {
-        let shares = claim.held_shares | (claim.claimed_shares & free_shares);
-        free_shares = free_shares & !shares;
-        shares
-    };
-    let shares = Vec::from_iter(claims.iter().map(remove_conflicts));
+    let (mut shares, free_shares) = resolve_conflicts(claims);
+    // Another origin's claim can be outdated, but the own quorum is current.
+    shares[own_position] = shares[own_position] | own_claim.held_shares;
     let get_deficit = |position: usize| counts[position].saturating_sub(shares[position].len());
     let own_shares = shares[own_position];
     if get_deficit(own_position) > 0 {
@@ -130,11 +168,6 @@ pub(super) fn select_shares(claims: &[ShareClaim], own_position: usize, budget: 
         // The other origins take the first free shares, unless too few would remain until the next return.
         let skipped_count = free_shares.len().saturating_sub(get_deficit(own_position)).min(earlier_deficit);
         return own_shares | free_shares.iter().skip(skipped_count).take(get_deficit(own_position)).collect();
-    }
-    let is_deficit_tolerated = |position| get_deficit(position) <= counts[position] / TOLERATED_DEFICIT_DIVISOR;
-    let is_busy = own_claim.count_usable_shares(PRIORITY_COUNT, budget.get_share_rate() as u64) >= own_shares.len();
-    if is_busy && own_claim.max_share_count > 0 && (0..claims.len()).all(is_deficit_tolerated) {
-        return own_shares;
     }
     let unheld_shares = own_shares & !own_claim.held_shares;
     own_claim.held_shares.iter().chain(unheld_shares.iter()).take(counts[own_position]).collect()

@@ -22,8 +22,12 @@ use crate::{OriginConfig, OriginOutput};
 
 /// An origin asks the voters at least this often.
 pub const SHARE_REQUEST_INTERVAL: Duration = Duration::from_millis(50);
-/// While shares move, an origin asks again after this long for each other origin, which bounds its requests per second.
+/// While shares move, an origin asks the voters at most this often on average.
 pub const MIN_SHARE_REQUEST_INTERVAL: Duration = Duration::from_millis(10);
+/// With many origins, that interval is this long for each other one, which bounds the messages per second.
+const MIN_MESSAGE_INTERVAL: Duration = Duration::from_millis(1);
+/// So many requests can precede their intervals, because a move takes an announcement, a claim and a release.
+const REQUEST_BURST_COUNT: u32 = 3;
 /// An origin stops using a vote 5 ms early, to allow for clocks that run at different rates.
 const VOTE_LIFETIME: Duration = VOTE_DURATION.saturating_sub(Duration::from_millis(5));
 /// The replicas are asked once an origin's vote has less than this left, which is after one missed answer.
@@ -77,6 +81,8 @@ pub(crate) struct CapShares {
     remaining_wait: Duration,
     /// The next time at which the claim is reviewed. It is sent if it has changed, or is due for renewal.
     next_review: Timestamp,
+    /// The end of the minimum intervals of all requests so far.
+    intervals_end: Timestamp,
 }
 
 impl CapShares {
@@ -95,6 +101,7 @@ impl CapShares {
             renewal_interval: SHARE_REQUEST_INTERVAL,
             remaining_wait: 2 * VOTE_DURATION + LATE_ANSWER_WAIT,
             next_review: now,
+            intervals_end: now,
         };
         shares.set_cap(config);
         shares
@@ -133,9 +140,13 @@ impl CapShares {
 
     /// Reviews the claim early, because the demand or another claim has changed.
     pub fn schedule_review(&mut self, now: Timestamp) {
-        let interval = MIN_SHARE_REQUEST_INTERVAL * (self.answers.origins.len() as u32 - 1);
-        let review_time = (self.request.sent_at + interval).max(now + Duration::from_millis(1));
-        self.next_review = self.next_review.min(review_time);
+        let earliest_time = self.intervals_end - self.get_min_interval() * REQUEST_BURST_COUNT;
+        self.next_review = self.next_review.min(earliest_time.max(now + Duration::from_millis(1)));
+    }
+
+    fn get_min_interval(&self) -> Duration {
+        let interval = MIN_MESSAGE_INTERVAL * (self.answers.origins.len() as u32 - 1);
+        interval.clamp(MIN_SHARE_REQUEST_INTERVAL, SHARE_REQUEST_INTERVAL)
     }
 
     /// Call at [`Self::next_timeout`].
@@ -176,6 +187,7 @@ impl CapShares {
         };
         let request = ShareRequest { sent_at: now, cap: self.cap, claim, ..self.request };
         (self.request, self.next_review) = (request, now + self.renewal_interval);
+        self.intervals_end = self.intervals_end.max(now) + self.get_min_interval();
         if let Some(vote) = self.voter.handle_request(now, request) {
             self.record_vote(now, Voter::Origin(own_index), now, vote.granted_shares);
         }
@@ -193,7 +205,9 @@ impl CapShares {
         if usize::from(request.origin_index) >= self.answers.origins.len() || request.origin_index == own_index {
             return None;
         }
-        self.schedule_review(now);
+        if !self.voter.requests.has_claim(&request) {
+            self.schedule_review(now);
+        }
         let mut vote = self.voter.handle_request(now, request).filter(|_| !request.cap.is_superseded_by(self.cap))?;
         // A requester that needs no replica gets each origin's request from that origin.
         vote.requests.retain(|(_, other)| other.origin_index == own_index);
@@ -204,13 +218,18 @@ impl CapShares {
         if request.started_at != self.request.started_at {
             return;
         }
+        let claim = self.request.claim;
+        let mut has_changed = claim.held_shares != claim.claimed_shares || claim.max_share_count == 0;
         for (age, other) in vote.requests {
             if usize::from(other.origin_index) < self.answers.origins.len() {
+                has_changed |= !self.voter.requests.has_claim(&other);
                 self.voter.requests.record_request(now - age, other);
             }
         }
         self.record_vote(now, voter, request.sent_at, vote.granted_shares);
-        self.schedule_review(now);
+        if has_changed {
+            self.schedule_review(now);
+        }
     }
 
     fn record_vote(&mut self, now: Timestamp, voter: Voter, requested_at: Timestamp, granted_shares: ShareSet) {

@@ -74,6 +74,11 @@ impl RequestTable {
         }
     }
 
+    /// Returns whether `request` repeats the claim of its origin's latest one.
+    pub fn has_claim(&self, request: &ShareRequest) -> bool {
+        self.0.get(&request.origin_index).is_some_and(|(_, latest)| latest.claim == request.claim)
+    }
+
     /// Returns the requests of the origins that are not absent, by index, each with its age.
     pub fn list_requests(&self, now: Timestamp) -> impl Iterator<Item = (Duration, ShareRequest)> {
         self.0.values().map(move |&(time, request)| (now - time, request)).filter(|(age, _)| *age < REQUEST_LIFETIME)

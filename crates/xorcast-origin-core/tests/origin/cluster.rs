@@ -32,6 +32,8 @@ pub struct Cluster {
     pub rng: fastrand::Rng,
     fetch_count: u64,
     pub charges: Vec<(Timestamp, u64)>,
+    /// The share requests of all origins to all voters.
+    pub request_count: u64,
     /// By origin index. A serving origin gets a fetch of this priority whenever it has fewer than two.
     pub backlogs: Vec<Option<Priority>>,
     /// With the sender's origin index.
@@ -56,6 +58,7 @@ impl Cluster {
             rng: fastrand::Rng::with_seed(seed),
             fetch_count: 0,
             charges: Vec::new(),
+            request_count: 0,
             backlogs: vec![Some(Priority::Rescue); configs.len()],
             responses: Vec::new(),
             configs,
@@ -128,6 +131,7 @@ impl Cluster {
                 Voter::Origin(index) => FIRST_ORIGIN + usize::from(index),
                 Voter::Replica(ReplicaIndex(index)) => index.into(),
             };
+            self.request_count += 1;
             self.send_message(node, receiver, (voter, request, None));
         }
     }

@@ -111,6 +111,18 @@ fn random_faults_never_exceed_the_cap_and_service_recovers() {
 }
 
 #[test]
+fn random_faults_never_exceed_the_cap_of_twelve_origins() {
+    for seed in 0..5 {
+        println!("seed {seed}");
+        let mut cluster = Cluster::new(12, seed);
+        cluster.run_random_faults(10_000);
+        let utilization = cluster.measure_utilization(11_000..13_000);
+        assert!(utilization > 0.9, "utilization is {utilization}");
+        cluster.assert_cap_holds();
+    }
+}
+
+#[test]
 fn random_faults_never_exceed_a_tiny_cap() {
     for seed in 0..100 {
         println!("seed {seed}");

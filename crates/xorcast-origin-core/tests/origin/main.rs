@@ -1,5 +1,6 @@
 //! The state machine in virtual time.
 
+mod changing_demand;
 mod channels;
 mod cluster;
 mod failover;
