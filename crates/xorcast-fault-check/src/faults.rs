@@ -184,7 +184,7 @@ impl<'a> FaultInjector<'a> {
         Ok(())
     }
 
-    /// Follows "Back up and restore" of docs/operator.md.
+    /// Follows "Restore" of docs/runbooks.md.
     async fn restore_replicas(&mut self) -> Result<()> {
         let venue = self.venue;
         venue.check_step(venue.wait_for_redundancy().await);

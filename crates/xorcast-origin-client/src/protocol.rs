@@ -1,4 +1,25 @@
-//! Paths, headers and limits that the origin and its clients share. docs/http-api.md describes the endpoints.
+//! Paths, headers and limits that the origin and its clients share.
+//!
+//! docs/http-api.md describes the endpoints for staff and CDNs. Only xorcast's own clients call these:
+//!
+//! | Request | Scope | Response |
+//! | --- | --- | --- |
+//! | `GET /v1/clips/HASH/pieces/LIST` | phone | A signature over the pieces' hashes, then the pieces |
+//! | `GET /v1/clips/HASH/signature/LIST`, `.../digests/LIST` | phone | That signature alone; with the pieces' digests |
+//! | `GET /v1/fill-authorizations/HASH` | phone | The key ID, and a CDN authorization for each of up to 64 hashes |
+//! | `GET /v1/manifests/CONTENT` | phone | Outside `live`, the signed manifest of a file in the catalog |
+//! | `GET /v1/upload-permission` | editor | 200 if the token may upload, and the disk has not stalled |
+//! | `POST /v1/inspections` | editor, origin | Each stored file's type, duration and proof of its end |
+//! | `GET /v1/piece-digests/HASH/COUNT` | origin | The digests of the first `COUNT` pieces, outside the cap |
+//! | `POST /v1/retention` | origin | Restarts the files' retention times, and lists those that are stored |
+//! | `POST /v1/copies` | origin | The same, after copying the missing files from other origins |
+//! | `GET /v1/stored-files` | origin | Each intact file's hash, size and elapsed retention time |
+//! | `POST /v1/origin-shares` | origin | This origin's vote on the shares of the cap |
+//! | `POST /v1/archive` | signed by a replica or a restore | The log archive's status or content, in CBOR |
+//!
+//! `HASH` is the encoding hash, and `LIST` is unpadded base64url of 16-bit little-endian piece indexes. Outside
+//! `placement`, a fill needs a grant in [`FILL_GRANT_HEADER`]; in `closed`, [`OFFLINE_PLAY_HEADER`] replaces it.
+//! A fill's response is `private, immutable`, because it needs a token.
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;

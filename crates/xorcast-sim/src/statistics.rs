@@ -1,4 +1,4 @@
-//! The `statistics` object of report.json. docs/workloads.md describes its keys.
+//! The `statistics` object of report.json. Its keys are the fields of these types.
 
 use std::collections::BTreeMap;
 
@@ -15,11 +15,14 @@ const MESSAGE_OVERHEAD_BYTES: u64 = 4 + 22;
 pub(crate) struct Counters {
     /// Element `i` counts the ordered transmissions with `i + 1` terms.
     pub transmission_counts: [u64; MAX_TERMS],
+    /// Origin pieces that planners granted for deadlines.
     pub rescue_piece_count: u64,
+    /// Origin pieces that planners granted as preemptible.
     pub spare_piece_count: u64,
     /// The highest percentage of the origin's cap that the venue has needed in each scenario of the fault envelope:
     /// no fault, a sharer loss, a cell outage, moves and a lossy receiver.
     pub peak_origin_percents: [u32; 5],
+    /// Starts of planners, including each cell's first.
     pub takeover_count: u64,
     pub refusal_counts: BTreeMap<String, u64>,
     /// For each clip that was published during the match, the time from its publication to the last
@@ -64,6 +67,7 @@ pub(crate) struct Statistics {
     pub bus_utilization: f64,
     pub simulated_time_s: f64,
     pub election_count: u64,
+    /// The origins' egress for fills and their signatures.
     pub origin_fill_bytes: u64,
     /// Frames that left a phone before time 0, while its cell had no accepted request.
     pub placement_sent_bytes: ByteSummary,
