@@ -687,16 +687,30 @@ impl Model {
     }
 }
 
+#[test]
+fn repeated_demand_goes_only_to_a_connected_planner() {
+    for (planner, expected_replicas) in [(Some(ReplicaIndex(1)), vec![1]), (None, vec![0, 1, 2])] {
+        let mut model = Model::start_radio_outage();
+        model.set_radio_link(true);
+        assert_eq!(model.take_demand(), Some(vec![ContentId(3)]));
+        model.now += xorcast_proto::FILL_DEMAND_INTERVAL;
+        model.placement.set_connected_planner(planner);
+        model.poll_phone();
+        let demands = model.requests.iter().filter(|(_, message)| matches!(message, PhoneMessage::Fill(_)));
+        assert_eq!(Vec::from_iter(demands.map(|(replica, _)| replica.0)), expected_replicas);
+    }
+}
+
 /// journal/bugs/idle-cell-keeps-unreachable-planner.md
 #[test]
 fn phone_fills_from_the_origin_only_after_5_s_without_its_planner() {
     for (disconnected_s, is_download_expected) in [(4, false), (5, true)] {
         let mut model = Model::start_radio_outage();
-        model.placement.set_planner_connected(false);
+        model.placement.set_connected_planner(None);
         model.set_radio_link(true);
         model.now += Duration::from_secs(disconnected_s);
         model.poll_phone();
-        model.placement.set_planner_connected(true);
+        model.placement.set_connected_planner(Some(ReplicaIndex(0)));
         model.now += Duration::from_secs(2);
         model.poll_phone();
         assert_eq!(model.download.is_some(), is_download_expected, "disconnected_s={disconnected_s}");

@@ -149,6 +149,10 @@ impl Phone {
         self.last_serial
     }
 
+    pub fn get_connected_planner(&self) -> Option<xorcast_proto::ReplicaIndex> {
+        self.link.get_planner().filter(|_| self.is_planner_connected())
+    }
+
     fn allocate_id(&mut self) -> u64 {
         self.last_id += 1;
         self.last_id

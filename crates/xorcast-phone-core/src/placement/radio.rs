@@ -46,6 +46,8 @@ pub(super) struct RadioFill {
     pub grace_period_ends_at: Option<Timestamp>,
     /// The planner has answered the demand of the current assignment with [`FillCommand::UseOrigin`].
     pub is_origin_ordered: bool,
+    /// The planner while it is connected.
+    planner: Option<ReplicaIndex>,
     is_planner_disconnected: bool,
     /// The end of the current [`PLANNER_GRACE_PERIOD`].
     pub planner_timeout_at: Option<Timestamp>,
@@ -140,9 +142,9 @@ impl Placement {
             && !radio.has_planner_timed_out
     }
 
-    /// The driver passes [`crate::Phone::is_planner_connected`] before each [`Self::poll_outputs`].
-    pub fn set_planner_connected(&mut self, is_connected: bool) {
-        self.radio.is_planner_disconnected = !is_connected;
+    /// The driver passes the phone's planner, or `None` unless that is connected, before each [`Self::poll_outputs`].
+    pub fn set_connected_planner(&mut self, planner: Option<ReplicaIndex>) {
+        (self.radio.planner, self.radio.is_planner_disconnected) = (planner, planner.is_none());
     }
 
     /// Only a request causes a takeover, so a demand that cannot reach the planner would otherwise wait without a limit.
@@ -292,8 +294,11 @@ impl Placement {
         if std::mem::replace(&mut radio.repeat_demand_at, repeat_at).or(repeat_at).is_some() {
             let wrong_senders = radio.excluded_senders.clone();
             let message = PhoneMessage::Fill(FillReport::Demand { contents, wrong_senders });
-            let replicas = self.exchange.list_connected_replicas();
-            outputs.extend(replicas.iter().map(|&replica| PlacementOutput::Send { replica, message: message.clone() }));
+            // A standby keeps no demand. It gets a changed one only because a move can precede the new cell's `Announce`.
+            let planner = radio.planner.filter(|_| !has_changed);
+            let replicas = self.exchange.list_connected_replicas().iter();
+            let replicas = replicas.filter(|&&replica| planner.is_none_or(|planner| planner == replica));
+            outputs.extend(replicas.map(|&replica| PlacementOutput::Send { replica, message: message.clone() }));
         }
     }
 }

@@ -113,7 +113,7 @@ impl Driver {
             state.machine.discard_contents(&self.storage.cache.find_conflicts(assignment));
         }
         let mut outputs = Vec::new();
-        state.machine.set_planner_connected(self.delivery.lock().machine.is_planner_connected());
+        state.machine.set_connected_planner(self.delivery.lock().machine.get_connected_planner());
         state.machine.poll_outputs(now, &mut outputs);
         for output in outputs {
             match output {

@@ -194,7 +194,7 @@ impl PhoneNode {
     pub(super) fn poll_placement(&mut self, now: Timestamp, runtime: &mut Runtime) {
         let Some(process) = &self.process else { return };
         let (connection, mut outputs) = (process.connection, Vec::new());
-        self.placement.machine.set_planner_connected(process.phone.is_planner_connected());
+        self.placement.machine.set_connected_planner(process.phone.get_connected_planner());
         self.placement.machine.poll_outputs(now, &mut outputs);
         for output in outputs {
             let driver = &mut self.placement;
