@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use xorcast_net::{get_timestamp, sleep_until};
 use xorcast_raft::RaftNode;
 
 use crate::health::Health;
@@ -16,7 +17,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub async fn monitor_commit_stall(health: &Health, raft: &RaftNode<SharedVenue>) {
     let (mut applied_log_index, mut stall_duration) = (0, Duration::ZERO);
     loop {
-        tokio::time::sleep(POLL_INTERVAL).await;
+        // The heartbeats wake the thread at these times anyway.
+        sleep_until(get_timestamp().find_next_multiple(POLL_INTERVAL)).await;
         let previous_index = std::mem::replace(&mut applied_log_index, raft.get_status().applied_log_index);
         // The other causes have their own reports.
         let is_ready = health.view.borrow().is_ready;

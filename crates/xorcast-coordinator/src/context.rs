@@ -12,7 +12,7 @@ use xorcast_control::{CellInput, CellStatistics, Output, ReplicaInput};
 use xorcast_net::{Claims, TokenCache, TokenError};
 use xorcast_origin_core::ShareVoter;
 use xorcast_proto::{CoordinatorMessage, PhoneId, Timestamp};
-use xorcast_raft::RaftNode;
+use xorcast_raft::{Application, RaftNode};
 use xorcast_rollout::{ClockState, NodeReport};
 
 use crate::command_level::CheckedProposer;
@@ -126,10 +126,13 @@ impl Context {
                 self.links[usize::from(replica.0)].heartbeat.send_replace(Some(heartbeat));
             }
             Output::Propose { id, command } => {
-                let (context, start_time) = (self.clone(), Instant::now());
+                // A deferrable command waits on purpose, which would hide the latency of admissions.
+                let (context, start_time) = (self.clone(), (!SharedVenue::is_deferrable(&command)).then(Instant::now));
                 self.proposer.submit_command(&command, move |response| {
                     if let Some(response) = response {
-                        context.metrics.commit_seconds.observe(start_time.elapsed().as_secs_f64());
+                        if let Some(start_time) = start_time {
+                            context.metrics.commit_seconds.observe(start_time.elapsed().as_secs_f64());
+                        }
                         context.deliver_output(id.into_output(response));
                     }
                 });

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use xorcast_net::{get_timestamp, sleep_until};
 use xorcast_raft::RaftNode;
 
 use crate::health::Health;
@@ -26,7 +27,8 @@ const MAX_PEER_WRITE_S: f64 = 0.3;
 pub async fn monitor_log_lag(health: &Health, surveys: &Surveys, peers: &Peers, raft: &RaftNode<SharedVenue>) {
     let (mut target_index, mut catch_up_poll_count, mut remaining_poll_count) = (0, 0, 0);
     loop {
-        tokio::time::sleep(POLL_INTERVAL).await;
+        // The heartbeats wake the thread at these times anyway.
+        sleep_until(get_timestamp().find_next_multiple(POLL_INTERVAL)).await;
         // Without a majority, the cause is the network, and the replica plans only for phones that reach no other.
         let Some(majority_index) = find_majority_index(surveys, peers).filter(|_| health.has_majority()) else {
             (target_index, remaining_poll_count) = (0, 0);

@@ -11,6 +11,9 @@ use xorcast_raft::{Application, FORMAT_VERSION, StateEncoder};
 
 use crate::state_copies::StateCopies;
 
+/// A venue is in a burst while it has more than one open request for this many phones. A halftime has one for ten.
+const PHONES_PER_REQUEST_OF_BURST: usize = 100;
+
 #[derive(Default)]
 pub struct SharedVenue {
     state: StateCopies,
@@ -64,15 +67,29 @@ impl Application for SharedVenue {
 
     /// No admission and no player waits for these.
     fn is_deferrable(command: &Command) -> bool {
-        use Command::{CloseRequests, RecordArrivals, RecordPlacement, RecordRequests, WithdrawPieces};
-        matches!(
-            command,
-            RecordPlacement { .. }
-                | WithdrawPieces { .. }
-                | CloseRequests(_)
-                | RecordArrivals(_)
-                | RecordRequests { .. }
-        )
+        match command {
+            Command::InMatch { command, .. } => Self::is_deferrable(command),
+            Command::RecordPlacement { .. }
+            | Command::WithdrawPieces { .. }
+            | Command::CloseRequests(_)
+            | Command::RecordArrivals(_)
+            | Command::RecordLoad(_)
+            | Command::RecordReservations(_)
+            | Command::RecordRequests { .. } => true,
+            _ => false,
+        }
+    }
+
+    /// These are frequent during a match, and no staff write waits for their confirmation.
+    fn is_routine(command: &Command) -> bool {
+        use Command::{Admit, ExpireRequests, RecordAttendance, RecordChannels};
+        Self::is_deferrable(command)
+            || matches!(command, Admit { .. } | ExpireRequests { .. } | RecordAttendance { .. } | RecordChannels(_))
+    }
+
+    fn is_busy(&self) -> bool {
+        let state = self.read_state();
+        state.count_open_requests() > state.count_enrolled_phones() / PHONES_PER_REQUEST_OF_BURST
     }
 
     fn apply_commands(&self, commands: &[Command]) -> Vec<Response> {

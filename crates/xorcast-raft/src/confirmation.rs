@@ -8,11 +8,13 @@ use std::time::Duration;
 use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
 
+use crate::log_feed::find_commit_point;
 use crate::node::RaftNode;
 use crate::storage::Raft;
 use crate::types::{Application, LogId};
 
-/// The leader sends a heartbeat for a new confirmed position at most this often.
+/// The leader sends a heartbeat for a new confirmed position at most this often. The confirmation of routine commands
+/// waits for the next entry or the next periodic heartbeat.
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -83,24 +85,31 @@ impl<A: Application> RaftNode<A> {
     pub(crate) async fn announce_confirmations(&self, raft: &Raft<A>) -> Infallible {
         let (mut metrics, mut confirmations) = (raft.metrics(), self.network.confirmation.subscribe());
         let confirm_replicated_entries = async {
-            while metrics.changed().await.is_ok() {
-                let log_id = {
-                    let metrics = metrics.borrow_watched();
+            loop {
+                let (log_id, commit_point) = {
+                    let metrics = metrics.borrow_and_update();
                     let positions =
                         metrics.replication.as_ref().filter(|own| own.len() == self.network.count_replicas());
                     let log_id = positions.and_then(|positions| *positions.values().min()?);
                     // An entry of an earlier term is committed only through one of the leader's own.
-                    log_id.filter(|log_id| log_id.leader_id == metrics.vote.leader_id)
+                    (log_id.filter(|log_id| log_id.leader_id == metrics.vote.leader_id), find_commit_point(&metrics))
                 };
+                self.commit_point.send_if_modified(|point| std::mem::replace(point, commit_point) != commit_point);
                 if log_id > self.network.confirmation.borrow().log_id {
                     let archives = self.network.confirmation.borrow().archives.clone();
                     self.record_confirmation(Confirmation { log_id, archives });
                 }
+                if metrics.changed().await.is_err() {
+                    break;
+                }
             }
         };
         let send_heartbeats = async {
+            let mut archived_index = None;
             while confirmations.changed().await.is_ok() {
-                if raft.is_leader() {
+                let was_urgent_entry_pending = archived_index < Some(*self.urgent_index.borrow());
+                archived_index = confirmations.borrow().get_archived().map(|log_id| log_id.index);
+                if was_urgent_entry_pending && raft.is_leader() {
                     _ = raft.trigger().heartbeat().await;
                     tokio::time::sleep(ANNOUNCEMENT_INTERVAL).await;
                 }

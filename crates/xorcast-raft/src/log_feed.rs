@@ -4,6 +4,7 @@
 //! that entry's then contains the entry, which does not hold for an entry that was committed through a later one.
 
 use std::io;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,7 +18,7 @@ use crate::lineage::Witness;
 use crate::node::RaftNode;
 use crate::obstacle::Obstacle;
 use crate::runtime::run_blocking;
-use crate::storage::{Mutation, Raft, read_snapshot_bytes};
+use crate::storage::{BUSY_LOG_FACTOR, Mutation, Raft, read_snapshot_bytes};
 use crate::types::{Application, LogId, TypeConfig, to_log_id, to_position};
 
 /// Limits the rate of an archive's syncs.
@@ -25,16 +26,15 @@ const MIN_PULL_DURATION: Duration = Duration::from_millis(20);
 /// Each further group of this many archives adds [`MIN_PULL_DURATION`], which limits the rate of the leader's answers.
 /// A confirmation waits only for the next pull of any archive.
 const ARCHIVES_PER_GROUP: usize = 4;
+/// A pull that would get only routine commands lasts this long. It leaves time for the confirmation of a placement report
+/// while a replica is down.
+const ROUTINE_PULL_DURATION: Duration = Duration::from_millis(200);
 /// The rate at which all archives together may compact their logs.
 const COMPACTION_BYTES_PER_SECOND: f64 = 50e6;
 
 /// Returns the last applied entry, if this replica leads and has appended that entry itself.
-fn find_commit_point(metrics: &RaftMetrics<TypeConfig>) -> Option<LogId> {
+pub(crate) fn find_commit_point(metrics: &RaftMetrics<TypeConfig>) -> Option<LogId> {
     metrics.last_applied.filter(|log_id| metrics.state.is_leader() && log_id.leader_id == metrics.vote.leader_id)
-}
-
-async fn wait_for_commit_point<A: Application>(raft: &Raft<A>, after: Option<LogId>) -> Option<()> {
-    raft.wait(None).metrics(|metrics| find_commit_point(metrics) > after, "a commit").await.ok().map(drop)
 }
 
 impl<A: Application> RaftNode<A> {
@@ -45,6 +45,10 @@ impl<A: Application> RaftNode<A> {
         let raft = timeout_at(deadline, self.wait_for_update(origin_index.into(), &status)).await.ok().transpose()?;
         let group_count = self.origins.count_servers().div_ceil(ARCHIVES_PER_GROUP) as u32;
         sleep_until(deadline.min(received_at + MIN_PULL_DURATION * group_count)).await;
+        if let Some(position) = status.get_position_in(&self.get_generation()) {
+            let (mut urgent_index, hold_end) = (self.urgent_index.subscribe(), received_at + ROUTINE_PULL_DURATION);
+            drop(timeout_at(hold_end, urgent_index.wait_for(|&index| index > position.index)).await);
+        }
         let update = match raft.flatten() {
             Some(raft) => self.build_update(raft, &status).await?,
             None => None,
@@ -55,9 +59,7 @@ impl<A: Application> RaftNode<A> {
     /// Records or rejects the archive's position. Returns `Some` once the archive lacks committed entries.
     async fn wait_for_update(&self, origin_index: usize, status: &ArchiveStatus) -> io::Result<Option<&Raft<A>>> {
         let raft = self.wait_for_raft().await;
-        if wait_for_commit_point(raft, None).await.is_none() {
-            return Ok(None);
-        }
+        self.wait_for_commit_point(raft, None).await;
         let generation = self.get_generation();
         let position = status.get_position_in(&generation).map(to_log_id);
         let is_in_log = || position.is_some_and(|log_id| self.history.lock().contains(log_id));
@@ -79,14 +81,24 @@ impl<A: Application> RaftNode<A> {
             }
         }
         self.record_archive_position(origin_index, position);
-        Ok(wait_for_commit_point(raft, position).await.map(|()| raft))
+        self.wait_for_commit_point(raft, position).await;
+        Ok(Some(raft))
+    }
+
+    async fn wait_for_commit_point(&self, raft: &Raft<A>, after: Option<LogId>) {
+        let mut changes = self.commit_point.subscribe();
+        while find_commit_point(&raft.metrics().borrow_watched()) <= after {
+            _ = changes.changed().await;
+        }
     }
 
     /// Returns whether the archive gets a snapshot that only shortens its log. The archives take turns.
     fn claim_compaction(&self, status: &ArchiveStatus) -> bool {
         let (mut next_compaction_at, now) = (self.next_compaction_at.lock(), Instant::now());
         let is_outdated = status.snapshot_index < *self.min_archived_snapshot_index.lock();
-        let is_claimed = (is_outdated || status.is_compaction_due()) && now >= *next_compaction_at;
+        let factor = if self.is_busy.load(Ordering::Relaxed) { BUSY_LOG_FACTOR as u64 } else { 1 };
+        let is_due = ArchiveStatus { entry_bytes: status.entry_bytes / factor, ..status.clone() }.is_compaction_due();
+        let is_claimed = (is_outdated || is_due) && now >= *next_compaction_at;
         if is_claimed {
             // The later snapshot is at most about as large as the log that it replaces.
             let byte_count = status.snapshot_bytes + status.entry_bytes;

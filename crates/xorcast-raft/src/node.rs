@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
-use openraft::{Config, Instant, RaftLogReader, SnapshotPolicy};
+use openraft::{Config, Instant, RaftLogReader, RaftMetrics, SnapshotPolicy};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce, watch};
 use xorcast_archive::{Generation, Transport};
@@ -24,7 +24,7 @@ use crate::storage::{
     list_abandoned_states,
 };
 use crate::term_history::TermHistory;
-use crate::types::{Application, LogId, Vote};
+use crate::types::{Application, LogId, TypeConfig, Vote};
 
 /// The simulation compacts after few entries, so that its short runs transfer snapshots.
 const SNAPSHOT_ENTRY_COUNT: u64 = if cfg!(test) { 40 } else { 100_000 };
@@ -61,6 +61,13 @@ pub struct RaftNode<A: Application> {
     pub(crate) obstacles: Mutex<Vec<Obstacle>>,
     /// Another replica is in a later timeline, or in another generation.
     pub(crate) is_poll_due: AtomicBool,
+    /// See [`StateMachine::urgent_index`].
+    pub(crate) urgent_index: watch::Sender<u64>,
+    /// See [`StateMachine::is_busy`].
+    pub(crate) is_busy: Arc<AtomicBool>,
+    /// Changes with the last entry that this replica has committed as the leader. Raft's metrics change with every
+    /// message on every replica, which would wake each archive's pull.
+    pub(crate) commit_point: watch::Sender<Option<LogId>>,
     /// When the next archive may get a snapshot that it does not need.
     pub(crate) next_compaction_at: Mutex<tokio::time::Instant>,
     /// An archive with an earlier snapshot gets a later one, however short its log is.
@@ -115,6 +122,9 @@ impl<A: Application> RaftNode<A> {
             verified_vote: Mutex::default(),
             obstacles: Mutex::default(),
             is_poll_due: AtomicBool::default(),
+            urgent_index: watch::Sender::default(),
+            is_busy: Arc::default(),
+            commit_point: watch::Sender::default(),
             min_archived_snapshot_index: Mutex::new(None),
             next_compaction_at: Mutex::new(tokio::time::Instant::now()),
             restart_signal: Notify::new(),
@@ -130,6 +140,7 @@ impl<A: Application> RaftNode<A> {
             return self.request_restart().await;
         }
         let (response_slot, snapshot_due) = (machine.response_slot.clone(), machine.snapshot_due.clone());
+        (machine.urgent_index, machine.is_busy) = (self.urgent_index.clone(), self.is_busy.clone());
         let node_id = self.get_own_index() as u64;
         let raft = Raft::new(node_id, build_config(), self.network.clone(), self.log_store.clone(), machine);
         _ = self.raft.set(raft.await.map_err(io::Error::other)?);
@@ -243,11 +254,11 @@ impl<A: Application> RaftNode<A> {
 
     /// Raft keeps a number of entries from before each snapshot for lagging followers. This also limits their size.
     async fn purge_large_entries(&self, raft: &Raft<A>) -> io::Error {
-        let (waiter, mut snapshot) = (raft.wait(None), None);
+        let mut snapshot = None;
         loop {
-            match waiter.metrics(|metrics| metrics.snapshot != snapshot, "new snapshot").await {
-                Ok(metrics) => snapshot = metrics.snapshot,
-                Err(_) => return wait_for_failure(raft).await,
+            match wait_for_metrics(raft, |metrics| metrics.snapshot != snapshot).await {
+                Some(()) => snapshot = raft.metrics().borrow_watched().snapshot,
+                None => return wait_for_failure(raft).await,
             }
             if let Some(index) = snapshot.and_then(|log_id| self.log_store.find_purge_index(log_id.index)) {
                 _ = raft.trigger().purge_log(index).await;
@@ -296,8 +307,20 @@ impl<A: Application> RaftNode<A> {
     }
 }
 
+/// Returns `None` if Raft stops first. Unlike [`Raft::wait`], it does not copy the metrics at each change.
+pub(crate) async fn wait_for_metrics<A: Application>(
+    raft: &Raft<A>,
+    is_reached: impl Fn(&RaftMetrics<TypeConfig>) -> bool,
+) -> Option<()> {
+    let mut receiver = raft.metrics();
+    while !is_reached(&receiver.borrow_and_update()) {
+        receiver.changed().await.ok()?;
+    }
+    Some(())
+}
+
 async fn wait_for_failure<A: Application>(raft: &Raft<A>) -> io::Error {
-    _ = raft.wait(None).metrics(|metrics| metrics.running_state.is_err(), "failure").await;
+    wait_for_metrics(raft, |metrics| metrics.running_state.is_err()).await;
     let running_state = raft.metrics().borrow_watched().running_state.clone();
     running_state.map_or_else(io::Error::other, |()| io::Error::other("Raft has stopped"))
 }

@@ -14,7 +14,7 @@ use xorcast_proto::ReplicaIndex;
 use crate::election::run_election_timer;
 use crate::lineage::{Lineage, Timeline, Witness};
 use crate::network::{CONTROL_TIMEOUT, Request};
-use crate::node::RaftNode;
+use crate::node::{RaftNode, wait_for_metrics};
 use crate::obstacle::Obstacle;
 use crate::recovery_plan::{Poll, ReplicaPosition, Step};
 use crate::replay::DecodedLog;
@@ -328,12 +328,10 @@ impl<A: Application> RaftNode<A> {
         self.log_store.commit_mutations(vec![Mutation::SetCurrent(true)]).await?;
         *self.log_floor.lock() = None;
         // After an interrupted addition of replicas, a leader can replace the membership entry by its own.
-        let waiter = raft.wait(None);
-        let truncation =
-            waiter.metrics(|own| own.membership_config.voter_ids().count() != replica_count, "fewer voters");
+        let truncation = wait_for_metrics(raft, |own| own.membership_config.voter_ids().count() != replica_count);
         tokio::select! {
             never = run_election_timer(raft) => match never {},
-            Ok(_) = truncation => raft.runtime_config().elect(false),
+            Some(()) = truncation => raft.runtime_config().elect(false),
         }
         self.log_store.commit_mutations(vec![Mutation::SetCurrent(false)]).await
     }

@@ -75,6 +75,16 @@ pub trait Application: Send + Sync + 'static {
         false
     }
 
+    /// Returns whether `command` may reach the archives later, together with others. Its confirmation is then slower.
+    fn is_routine(_command: &Self::Command) -> bool {
+        false
+    }
+
+    /// Returns whether snapshots and their transfers to the archives should wait. They do so for a bounded number of bytes.
+    fn is_busy(&self) -> bool {
+        false
+    }
+
     /// Returns one response for each command.
     fn apply_commands(&self, commands: &[Self::Command]) -> Vec<Self::Response>;
 

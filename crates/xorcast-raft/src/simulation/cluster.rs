@@ -25,6 +25,8 @@ use crate::{Application, FORMAT_VERSION, Proposer, RaftNode, StateEncoder};
 
 pub const LOSS_TEXT: &str = "a confirmed write is lost";
 pub const MAX_REPLICA_COUNT: usize = 5;
+/// Writes from this number on are [routine](Application::is_routine).
+pub const FIRST_ROUTINE_WRITE: u64 = 1 << 32;
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,6 +42,10 @@ pub struct WriteList(pub Mutex<Vec<u64>>);
 impl Application for WriteList {
     type Command = u64;
     type Response = ();
+
+    fn is_routine(&command: &u64) -> bool {
+        command >= FIRST_ROUTINE_WRITE
+    }
 
     fn apply_commands(&self, commands: &[u64]) -> Vec<()> {
         commands.iter().map(|&command| self.0.lock().push(command)).collect()
@@ -105,6 +111,8 @@ pub struct State {
     pub outdated_counts: BTreeMap<Server, usize>,
     pub cut_links: BTreeSet<(Server, Server)>,
     pub has_slow_messages: bool,
+    /// The number of requests that each server has sent.
+    pub request_counts: BTreeMap<Server, u64>,
     /// The number of the last write that a client has sent.
     pub last_write: u64,
     /// The longest state that a replica has confirmed.

@@ -48,6 +48,7 @@ impl Endpoint {
 
     /// Returns `None` if a message is lost.
     async fn exchange_messages(&self, target: Server, request: Bytes) -> Option<io::Result<Bytes>> {
+        *self.cluster.lock_state().request_counts.entry(self.source).or_default() += 1;
         self.cross_link(self.source, target).await?;
         let refusal = || fastrand::bool().then(|| Err(io::ErrorKind::ConnectionRefused.into()));
         let response = match (self.source, target) {

@@ -4,13 +4,14 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use futures_util::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, oneshot, watch};
 use xorcast_archive::{Generation, decode_record};
 
 use super::directory::FileStore;
@@ -25,6 +26,9 @@ pub type Raft<A> = openraft::Raft<TypeConfig, StateMachine<A>>;
 /// A snapshot is due after this many bytes of commands, or as many as the last snapshot has. That bounds the log's memory
 /// and the replay after a restart, and snapshots write no more than the log does.
 const MIN_SNAPSHOT_INTERVAL_BYTES: usize = 24 << 20;
+/// While the application [is busy](Application::is_busy), a log grows to this many times its limit. All replicas would
+/// otherwise encode and sync the whole state at the same entry.
+pub const BUSY_LOG_FACTOR: usize = 2;
 /// One call of the application ends with the batch that reaches one of these limits, because readers wait for it.
 const MAX_APPLIED_BATCHES: usize = 64;
 const MAX_APPLIED_BYTES: usize = 128 << 10;
@@ -43,6 +47,10 @@ pub struct StateMachine<A: Application> {
     snapshot_file: Option<Arc<SnapshotFile>>,
     pub response_slot: ResponseSlot<A::Response>,
     pub snapshot_due: Arc<Notify>,
+    /// The log up to this index includes all applied commands that are not [routine](Application::is_routine).
+    pub urgent_index: watch::Sender<u64>,
+    /// Follows [`Application::is_busy`].
+    pub is_busy: Arc<AtomicBool>,
 }
 
 impl<A: Application> StateMachine<A> {
@@ -60,6 +68,8 @@ impl<A: Application> StateMachine<A> {
             snapshot_file,
             response_slot: Arc::default(),
             snapshot_due: Arc::default(),
+            urgent_index: watch::Sender::default(),
+            is_busy: Arc::default(),
         }
     }
 
@@ -134,7 +144,10 @@ impl<A: Application> StateMachine<A> {
         self.applied_serials.insert(batch.proposer_id, batch.serial);
         self.bytes_since_snapshot += batch.count_bytes();
         let snapshot_bytes = self.snapshot_file.as_ref().map_or(0, |file| file.count_bytes());
-        if self.bytes_since_snapshot >= snapshot_bytes.max(MIN_SNAPSHOT_INTERVAL_BYTES) {
+        let is_busy = self.application.is_busy();
+        self.is_busy.store(is_busy, Ordering::Relaxed);
+        let factor = if is_busy { BUSY_LOG_FACTOR } else { 1 };
+        if self.bytes_since_snapshot >= factor * snapshot_bytes.max(MIN_SNAPSHOT_INTERVAL_BYTES) {
             self.snapshot_due.notify_waiters();
         }
         true
@@ -146,6 +159,8 @@ impl<A: Application> StateMachine<A> {
             return Ok(());
         }
         let (application, response_slot) = (self.application.clone(), self.response_slot.clone());
+        let urgent_index = self.urgent_index.clone();
+        let last_index = self.history.lock().get_last_log_id().map_or(0, |log_id| log_id.index);
         let apply_commands = move || {
             let (legacy, current) =
                 batches.split_at(batches.partition_point(|batch| batch.format_version < FORMAT_VERSION));
@@ -153,9 +168,12 @@ impl<A: Application> StateMachine<A> {
             if current.is_empty() {
                 return Ok(());
             }
-            let commands: Result<Vec<_>, _> =
-                current.iter().flat_map(|batch| &batch.commands).map(|bytes| decode_record(bytes)).collect();
-            let mut responses = application.apply_commands(&commands?).into_iter();
+            let commands = current.iter().flat_map(|batch| &batch.commands).map(|bytes| decode_record(bytes));
+            let commands: Vec<_> = commands.collect::<Result<_, _>>()?;
+            let mut responses = application.apply_commands(&commands).into_iter();
+            if !commands.iter().all(A::is_routine) {
+                urgent_index.send_replace(last_index);
+            }
             for batch in current {
                 let responses = responses.by_ref().take(batch.commands.len()).collect();
                 if let Some((_, sender)) =

@@ -17,6 +17,8 @@ use super::*;
 use crate::types::{Application, Batch, Entry, LogId, SnapshotMeta, StateEncoder, TypeConfig, Vote};
 
 const IDENTITY: ClusterIdentity = ClusterIdentity { key_hash: [7; 32], replica_count: 3 };
+/// The application is busy while this is its last command.
+const BUSY_COMMAND: u8 = 255;
 
 /// The state is the list of applied commands.
 #[derive(Default)]
@@ -25,6 +27,10 @@ struct CommandList(Mutex<Vec<u8>>);
 impl Application for CommandList {
     type Command = u8;
     type Response = ();
+
+    fn is_busy(&self) -> bool {
+        self.0.lock().last() == Some(&BUSY_COMMAND)
+    }
 
     fn apply_commands(&self, commands: &[u8]) -> Vec<()> {
         commands.iter().map(|&command| self.0.lock().push(command)).collect()
@@ -90,6 +96,26 @@ fn assert_error<T>(result: io::Result<T>, expected: &str) {
 #[tokio::test]
 async fn storage_passes_the_openraft_suite() {
     crate::runtime::AsyncRuntime::scope(0, Suite::test_all(TemporaryStore)).await.unwrap();
+}
+
+#[tokio::test]
+async fn busy_application_defers_a_snapshot_until_the_log_has_doubled() {
+    for (command, expected_mib) in [(1, 24), (BUSY_COMMAND, 48)] {
+        let directory = tempdir().unwrap();
+        let (mut machine, _) = open_machine(&directory).await;
+        apply_entries(&mut machine, &[create_entry(0, 1, command)]).await;
+        let (snapshot_due, mut log_mib) = (machine.snapshot_due.clone(), 0);
+        let mut notification = std::pin::pin!(snapshot_due.notified());
+        while !notification.as_mut().enable() {
+            log_mib += 1;
+            // This application replays the bytes of an earlier format, whatever their number.
+            let commands = vec![vec![command; 1 << 20].into()];
+            let batch = Batch { proposer_id: 9, serial: log_mib + 1, commands, format_version: 4 };
+            let entry = Entry { payload: EntryPayload::Normal(batch), ..create_entry(log_mib, 0, 0) };
+            apply_entries(&mut machine, &[entry]).await;
+        }
+        assert_eq!(log_mib, expected_mib);
+    }
 }
 
 #[tokio::test]
