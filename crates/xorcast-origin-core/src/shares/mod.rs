@@ -26,6 +26,8 @@ pub const SHARE_REQUEST_INTERVAL: Duration = Duration::from_millis(50);
 pub const MIN_SHARE_REQUEST_INTERVAL: Duration = Duration::from_millis(10);
 /// With many origins, that interval is this long for each other one, which bounds the messages per second.
 const MIN_MESSAGE_INTERVAL: Duration = Duration::from_millis(1);
+/// It is also at least this many round trips to the quorum, so that it grows with the servers' load.
+const MIN_ROUND_TRIP_COUNT: u32 = 3;
 /// So many requests can precede their intervals, because a move takes an announcement, a claim and a release.
 const REQUEST_BURST_COUNT: u32 = 3;
 /// An origin stops using a vote 5 ms early, to allow for clocks that run at different rates.
@@ -83,6 +85,10 @@ pub(crate) struct CapShares {
     next_review: Timestamp,
     /// The end of the minimum intervals of all requests so far.
     intervals_end: Timestamp,
+    /// Whether an early review waits for the answers to `request`.
+    is_review_deferred: bool,
+    /// Of the latest request that a quorum has answered.
+    round_trip: Duration,
 }
 
 impl CapShares {
@@ -102,6 +108,8 @@ impl CapShares {
             remaining_wait: 2 * VOTE_DURATION + LATE_ANSWER_WAIT,
             next_review: now,
             intervals_end: now,
+            is_review_deferred: false,
+            round_trip: Duration::ZERO,
         };
         shares.set_cap(config);
         shares
@@ -138,15 +146,23 @@ impl CapShares {
         (!self.is_alone()).then_some(self.next_review)
     }
 
-    /// Reviews the claim early, because the demand or another claim has changed.
+    /// Reviews the claim early, because the demand or another claim has changed. Voters that answer late can be
+    /// overloaded, so this waits for the quorum's answers to the latest request.
     pub fn schedule_review(&mut self, now: Timestamp) {
-        let earliest_time = self.intervals_end - self.get_min_interval() * REQUEST_BURST_COUNT;
-        self.next_review = self.next_review.min(earliest_time.max(now + Duration::from_millis(1)));
+        self.is_review_deferred = self.answers.quorum_expiry < self.request.sent_at + VOTE_LIFETIME;
+        if !self.is_review_deferred {
+            let earliest_time = self.intervals_end - self.get_min_interval() * REQUEST_BURST_COUNT;
+            self.next_review = self.next_review.min(earliest_time.max(now + Duration::from_millis(1)));
+        }
     }
 
     fn get_min_interval(&self) -> Duration {
-        let interval = MIN_MESSAGE_INTERVAL * (self.answers.origins.len() as u32 - 1);
+        let interval = (MIN_MESSAGE_INTERVAL * self.count_other_origins()).max(self.round_trip * MIN_ROUND_TRIP_COUNT);
         interval.clamp(MIN_SHARE_REQUEST_INTERVAL, SHARE_REQUEST_INTERVAL)
+    }
+
+    fn count_other_origins(&self) -> u32 {
+        self.answers.origins.len() as u32 - 1
     }
 
     /// Call at [`Self::next_timeout`].
@@ -188,6 +204,7 @@ impl CapShares {
         let request = ShareRequest { sent_at: now, cap: self.cap, claim, ..self.request };
         (self.request, self.next_review) = (request, now + self.renewal_interval);
         self.intervals_end = self.intervals_end.max(now) + self.get_min_interval();
+        self.is_review_deferred = false;
         if let Some(vote) = self.voter.handle_request(now, request) {
             self.record_vote(now, Voter::Origin(own_index), now, vote.granted_shares);
         }
@@ -227,7 +244,7 @@ impl CapShares {
             }
         }
         self.record_vote(now, voter, request.sent_at, vote.granted_shares);
-        if has_changed {
+        if has_changed || self.is_review_deferred {
             self.schedule_review(now);
         }
     }
@@ -241,7 +258,11 @@ impl CapShares {
         self.answers.record_vote(own_index, voter, expires_at);
         if self.answers.quorum_expiry > previous_expiry.max(now) {
             let half_lifetime = (self.answers.quorum_expiry - now) / 2;
-            self.renewal_interval = half_lifetime.clamp(MIN_SHARE_REQUEST_INTERVAL, SHARE_REQUEST_INTERVAL);
+            // Many origins that more than doubled their requests would delay each other's answers further.
+            let min_interval =
+                (MIN_SHARE_REQUEST_INTERVAL * self.count_other_origins()).min(SHARE_REQUEST_INTERVAL / 2);
+            self.renewal_interval = half_lifetime.clamp(min_interval, SHARE_REQUEST_INTERVAL);
+            self.round_trip = now - (self.answers.quorum_expiry - VOTE_LIFETIME);
         }
         for share in (granted_shares & self.request.claim.claimed_shares).iter() {
             let (claimed_since, votes) = &mut self.share_votes[share];

@@ -16,9 +16,15 @@ const END_MS: u64 = 8000;
 
 /// Returns the fraction of the cap that the origins send, and their share requests per origin and second.
 fn measure_origins(origin_count: u8, grant_count: usize, cap_bytes_per_second: f64) -> (f64, f64) {
+    measure_slow_origins(origin_count, grant_count, cap_bytes_per_second, 0)
+}
+
+/// Like [`measure_origins`]. Each message between the servers takes `delay_ms` longer.
+fn measure_slow_origins(origin_count: u8, grant_count: usize, cap_bytes_per_second: f64, delay_ms: u64) -> (f64, f64) {
     let create_config = |index| OriginConfig { cap_bytes_per_second, ..create_config(index, origin_count) };
     let mut cluster = Cluster::with_configs((0..origin_count).map(create_config).collect(), 1);
     (cluster.backlogs, cluster.max_delay_ms) = (vec![None; origin_count.into()], 0);
+    cluster.node_delays_ms.extend((0..origin_count).map(|index| (FIRST_ORIGIN + usize::from(index), delay_ms)));
     cluster.run_until(1000);
     let mean_piece_count = (cap_bytes_per_second * BACKLOG_S / 1000.0) as u16 / grant_count as u16;
     let (mut rng, mut missing_counts, mut phone) = (fastrand::Rng::with_seed(1), BTreeMap::new(), 0);
@@ -78,4 +84,15 @@ fn origins_use_most_of_the_cap_under_the_grants_of_a_small_venue() {
 fn many_origins_send_at_once_under_a_cap_of_20_pieces_per_second_and_origin() {
     let (utilization, _) = measure_origins(12, 10, 240e3);
     assert!(utilization > 0.8, "the origins send {utilization} of the cap");
+}
+
+/// Overloaded servers answer late, and further requests would add to their load.
+#[test]
+fn late_votes_do_not_multiply_the_requests_of_many_origins() {
+    let renewal_rate = (11.0 + FIRST_ORIGIN as f64) / SHARE_REQUEST_INTERVAL.as_secs_f64();
+    for (delay_ms, max_ratio, min_utilization) in [(10, 1.1, 0.9), (25, 1.1, 0.9), (80, 1.1, 0.9), (180, 2.1, 0.5)] {
+        let (utilization, request_rate) = measure_slow_origins(12, 300, 10e6, delay_ms);
+        assert!(request_rate < max_ratio * renewal_rate, "{request_rate} requests/s with a delay of {delay_ms} ms");
+        assert!(utilization > min_utilization, "{utilization} of the cap with a delay of {delay_ms} ms");
+    }
 }
