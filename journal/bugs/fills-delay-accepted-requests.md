@@ -1,6 +1,6 @@
 # Requests that are accepted during the fill in `placement` can be late
 
-State: open. It remains at an origin without `--link-mbit-s`, which is the default. No test shows that remainder.
+State: open. It remains at an origin without `--link-mbit-s`, which is the default.
 
 An independent model tester (core) found this with 77 filling phones, a cap of 3 Mbit/s, and two origins with links of 6 Mbit/s. Three accepted requests took 42 to 71 s.
 Without the fill, or with the same fill in `live`, they took at most 7.8 s.
@@ -23,10 +23,11 @@ The benchmark `fill_pieces` shows no change beyond its noise.
 
 **Fix.** The pauses had gaps once their budget was exhausted. Now fills [pass the pacer](../origin-pacer.md): they wait for every queued fetch, and stay below a known link rate.
 
-**Remainder.** Without the link's rate, the pause is still an estimate. No test covers these cases.
+**Remainder.** Without the link's rate, the pause is still an estimate. A test covers the first case.
 
 - The fills' sockets drain during the pause, about 64 kB each. A fetch whose pause ends before that gains little. That is the usual case for a single request beside thousands of fills under a large cap.
 - An origin pauses only for its own fetches, which matters if the origins share a link. Systems other than Linux have no limit on unsent bytes.
 
 **Tests.** In crates/xorcast-origin, `free_responses::fills_in_the_placement_yield_to_rescues` was the first expected failure. Its module also covers editors, a phone that does not read, and the link's rate.
 In crates/xorcast-origin-core, `placement::writes_yield_while_fetches_use_the_whole_cap` replaces the second.
+`placement::rescue_passes_many_fills_on_a_link_of_unknown_rate` is expected to fail. It models 1,000 sockets that share a link equally; with the link's rate, the same rescue takes less than 1 s.

@@ -125,3 +125,61 @@ fn waiting_and_later_writes_are_under_the_cap_after_the_placement() {
     assert!(sum_bytes(&writes) > 47_000_000);
     assert!(find_peak_bytes(&writes) <= CAP_BYTES_PER_SECOND);
 }
+
+/// Returns the milliseconds in which a rescue of 0.5 s of the cap crosses a link of twice the cap, beside 1,000 fills.
+/// Like TCP, the link gives each socket with unsent bytes an equal part. The result is at most 10 s.
+fn measure_rescue_beside_fills(is_link_rate_known: bool) -> u64 {
+    const FILL_COUNT: usize = 1000;
+    const RESCUE_AT_MS: u64 = 10_000;
+    const LINK_BYTES_PER_SECOND: f64 = 2.0 * CAP_BYTES_PER_SECOND as f64;
+    let link_bytes_per_second = is_link_rate_known.then_some(LINK_BYTES_PER_SECOND);
+    let config = OriginConfig { link_bytes_per_second, connection_window_bytes: None, ..create_config(0, 1) };
+    let (mut origin, mut outputs) = (start_origin(START, config), Vec::new());
+    // The last socket is the rescue's.
+    let (mut socket_bytes, mut unpermitted_bytes) = ([0.0_f64; FILL_COUNT + 1], [0; FILL_COUNT]);
+    let mut missing_bytes = 500_000.0;
+    origin.set_placement(START, true);
+    for elapsed_ms in 0..2 * RESCUE_AT_MS {
+        let now = get_time(elapsed_ms);
+        if elapsed_ms == RESCUE_AT_MS {
+            let grant = sign_grant(create_grant(1, 500, Priority::Rescue, now));
+            let request = verify_fetch(1, grant, query_pieces(0..500));
+            origin.handle_request(now, ConnectionId(FILL_COUNT as u64), request, &mut outputs);
+        }
+        for (index, byte_count) in unpermitted_bytes.iter_mut().enumerate() {
+            if *byte_count == 0 && socket_bytes[index] < 16_384.0 {
+                *byte_count = WRITE_BYTES;
+                origin.handle_write(now, ConnectionId(index as u64), WRITE_BYTES, &mut outputs);
+            }
+        }
+        origin.handle_timeout(now, &mut outputs);
+        for output in outputs.drain(..) {
+            if let OriginOutput::SendFill { connection: ConnectionId(index), byte_count, .. } = output {
+                unpermitted_bytes[index as usize] -= byte_count;
+                socket_bytes[index as usize] += byte_count as f64;
+            } else {
+                socket_bytes[FILL_COUNT] += output.charged_bytes() as f64;
+            }
+        }
+        let busy_count = socket_bytes.iter().filter(|&&byte_count| byte_count > 0.0).count();
+        let part_bytes = LINK_BYTES_PER_SECOND / 1000.0 / busy_count.max(1) as f64;
+        missing_bytes -= part_bytes.min(socket_bytes[FILL_COUNT]);
+        socket_bytes.iter_mut().for_each(|byte_count| *byte_count -= part_bytes.min(*byte_count));
+        if missing_bytes <= 0.0 {
+            return elapsed_ms - RESCUE_AT_MS;
+        }
+    }
+    RESCUE_AT_MS
+}
+
+#[test]
+fn rescue_passes_many_fills_on_a_link_of_known_rate() {
+    let duration_ms = measure_rescue_beside_fills(true);
+    assert!(duration_ms < 1000, "the rescue takes {duration_ms} ms");
+}
+
+#[test]
+#[should_panic(expected = "known bug: fills delay a rescue on a link of unknown rate")]
+fn rescue_passes_many_fills_on_a_link_of_unknown_rate() {
+    assert!(measure_rescue_beside_fills(false) < 1000, "known bug: fills delay a rescue on a link of unknown rate");
+}
