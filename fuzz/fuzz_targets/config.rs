@@ -1,7 +1,7 @@
 //! Any `cluster.toml` gives an error or a configuration that survives a round trip. Phones accept what servers do.
 #![no_main]
 
-use xorcast_config::{ClusterConfig};
+use xorcast_config::ClusterConfig;
 
 libfuzzer_sys::fuzz_target!(|text: &str| {
     let (phone_result, peer_result) = (ClusterConfig::parse_for_phone(text), ClusterConfig::parse_known_keys(text));

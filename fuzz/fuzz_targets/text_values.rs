@@ -5,8 +5,8 @@ use std::fmt::{Debug, Display};
 use std::str::FromStr;
 
 use xorcast_api::{ClipMetadata, ClipTime, compose_clip_id};
-use xorcast_editor::{SubtitleFile, TimeZone, parse_clip_time, parse_clock_duration};
 use xorcast_config::{AdvertisedAddress, BaseUrl};
+use xorcast_editor::{SubtitleFile, TimeZone, parse_clip_time, parse_clock_duration};
 use xorcast_proto::ReleaseVersion;
 
 fn check_round_trip<T: FromStr + Display + PartialEq + Debug>(text: &str) {

@@ -111,7 +111,7 @@ impl Rejection {
 }
 
 /// Runs the client's side, and returns the server's protocol.
-pub(crate) async fn send_hello(
+pub async fn send_hello(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     token: Option<Token>,
 ) -> Result<PeerProtocol, ConnectError> {
@@ -128,7 +128,7 @@ pub(crate) async fn send_hello(
 }
 
 /// Runs the server's side, and returns the result of `check_token` and the client's protocol.
-pub(crate) async fn answer_hello<T>(
+pub async fn answer_hello<T>(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     min_release: ReleaseVersion,
     check_token: impl FnOnce(Option<Token>) -> Result<T, TokenError>,

@@ -35,7 +35,7 @@ pub use datagram::*;
 pub use delay::delay_stream;
 pub use dialer::{ConnectionPath, Dialer};
 pub use framing::*;
-pub use handshake::{ConnectError, HANDSHAKE_TIMEOUT, Rejection};
+pub use handshake::{ConnectError, HANDSHAKE_TIMEOUT, Rejection, answer_hello, send_hello};
 pub use http::*;
 pub use http_proxy::{InvalidProxy, ProxySettings};
 pub use http_server::*;
