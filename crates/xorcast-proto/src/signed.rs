@@ -57,7 +57,11 @@ impl<C, T: EncodeCbor + DecodeCbor + PartialEq> Encode<C> for Signed<T> {
 impl<C, T: EncodeCbor + DecodeCbor> Decode<'_, C> for Signed<T> {
     fn decode(decoder: &mut Decoder<'_>, context: &mut C) -> Result<Self, decode::Error> {
         let Envelope { payload: bytes, r, s } = Envelope::decode(decoder, context)?;
-        let payload = minicbor::decode(bytes)?;
+        let mut payload_decoder = Decoder::new(bytes);
+        let payload = payload_decoder.decode()?;
+        if payload_decoder.position() < bytes.len() {
+            return Err(decode::Error::message("bytes follow the end of a signed payload"));
+        }
         let received_bytes = (encode_cbor(&payload) != bytes).then(|| bytes.into());
         Ok(Self { payload, signature: [r, s], received_bytes })
     }

@@ -202,6 +202,16 @@ fn origin_messages_match_their_vectors() {
 }
 
 #[test]
+fn bytes_after_a_signed_payload_are_an_error() {
+    let decode_grant = |payload_hex: &str| {
+        let bytes = hex::decode(format!("83{payload_hex}5820{0}5820{0}", hex::encode(HASH))).unwrap();
+        decode_cbor::<Signed<FillGrant>>(&bytes)
+    };
+    assert!(decode_grant("4483060708").unwrap().is_some());
+    assert!(decode_grant("458306070800").is_err());
+}
+
+#[test]
 fn huge_declared_length_is_an_error() {
     assert!(
         decode_cbor::<OriginResponse>(&hex::decode("8201830701 5b7fffffffffffffff".replace(' ', "")).unwrap()).is_err()
