@@ -165,7 +165,7 @@ async fn status_names_a_server_of_an_earlier_release() -> Result<()> {
     tokio::spawn(serve_http(listener, Default::default(), drop, std::future::pending()));
     let is_named = || async {
         let problems = cluster.operator.api.get_status().await?.problems;
-        Ok(problems.iter().any(|problem| problem.remedy.contains("same release on origin 0")))
+        Ok(problems.iter().any(|problem| problem.remedy.contains(concat!(env!("CARGO_PKG_VERSION"), " on origin 0"))))
     };
     wait_until("the problem", TIMEOUT, is_named).await
 }
