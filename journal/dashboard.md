@@ -67,8 +67,10 @@ Sticky alerts with their remedies would cover a phone's screen, so only a bar of
 | The reader enters a token, which the script sends as a bearer token to routes below the page | Chosen. The routes are API clients without authority, so the proxy and the replicas share them, with their failover |
 
 An upload is streamed to an origin, not stored on the way. An origin that fails in the middle therefore costs a repetition by the
-reader. A check precedes each upload, for the ID, the title, the size, the token and a replacement. Unlike `clip take-down`, the page does
-not take down the separate files of an HLS video from release 0.2.0; they stay in its list.
+reader. A check precedes each upload, for the ID, the title, the size, the token and a replacement.
+
+At first the page left the separate files of an HLS video from release 0.2.0 in the catalog, because its routes were in the API's crate, below the editor's.
+They moved to the editor's crate, and share the takedown of `clip take-down`. An origin's route for it was rejected on paper: a takedown must work without origins.
 
 ## A match's figures
 

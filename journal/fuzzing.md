@@ -59,4 +59,21 @@ Each of these new targets ran for 100 s on one core of a loaded machine, without
 | `stored_state` | A stored command or state decodes or fails, and can be stored again | The 60 values of `version5.bin`, and a dictionary of field names | 2,070,136 | 7,860 |
 | `poster` | JPEG, PNG, GIF and WebP decode or fail | 4 images | 419,915 | 4,557 |
 
-These parsers have no target, because they are private to their crates: the conversion of SubRip, the gateway's paths and queries, the origin's fill paths and ranges, the handshake, and a snapshot's header.
+## The handshake, credentials, tables, subtitles and archives
+
+Each ran for 40 s on one core of a loaded machine, with overflow checks and without a sanitizer. The stable compiler suffices for that: build with `--target`, and
+`RUSTFLAGS="-Cpasses=sancov-module -Cllvm-args=-sanitizer-coverage-level=4 -Cllvm-args=-sanitizer-coverage-inline-8bit-counters -Cllvm-args=-sanitizer-coverage-pc-table -Cllvm-args=-sanitizer-coverage-trace-compares"`.
+
+| Target | Property | First corpus | Inputs | Covered edges |
+| --- | --- | --- | --- | --- |
+| `handshake` | Both sides end on any bytes, and no release below the minimum is admitted | 4 handshakes | 2,167,477 | 1,497 |
+| `http_values` | No token, CDN authorization or fill grant is valid without a signature; piece lists, proxy URLs, the gateway's version paths and publications parse or fail | 9 values | 1,219,415 | 2,954 |
+| `clip_table` | An editor's CSV file, with every column, gives valid weights and titles or an error | 3 files | 16,568 | 3,383 |
+| `subtitles` | The result is WebVTT, which is read again unchanged | 2 files | 953,329 | 325 |
+| `archive` | Records survive a round trip; an archive, or a backup with a right checksum, is replayed or refused | 11 records | 785,351 | 4,124 |
+| `wire` | Also the listing and the radio's commands | 138 captured messages | 327,142 | 7,865 |
+
+`wire` failed after 185,942 inputs. A signed payload could have further bytes after its end, which were ignored, so one signature was valid for many encodings. No field could be changed that way. They are now an error.
+Earlier runs had begun without a corpus, and had not guessed a nested payload. `clip_table` ran only 404 inputs a second, so its result is weak.
+
+These parsers have no target, because they are private to their crates: the gateway's queries, the origin's fill paths and ranges, the seat map's rows, and the requests between replicas.

@@ -7,10 +7,8 @@ Suspicions of independent model testers and developers that no test has confirme
 | Area | Suspicion |
 | --- | --- |
 | Stalls | The stored workload `origin-restores-reserve-1000834` has late requests with the scenario seeds 1000838 and 1000839, also at d54ec849. They were not traced |
-| Retries | Under retries at twice the capacity, [the median first byte takes 0.55 to 0.68 s instead of 0.20 s](reproductions.md). The cell also completes 5.2 to 5.6 requests a second instead of 4.2, so a fuller bus may be the cause |
 | Links | In `random-links` 16003155, a request on 0.8 Mbit/s is 16 s late although its radio is intact |
 | Untrusted phones | Multicast senders are unauthenticated, and three colluding reporters exclude an honest sender. A phone can invent requests for the totals |
-| Runs on several hosts | A host that ends late omits its acknowledgments after the common end, so `check` cannot see their loss. The operator's host should read the placement records after the last host has ended |
 | Origins' connections | In one run with 24 origins, placement's relays held three connections per phone. Their open fetches have since been limited, which no large run has checked |
 | Keys | After a rotation whose keys were not installed and a restore without origins, a recovery token got 401 once |
 | Replicas | With five replicas and a one-way cut, requests were refused once despite a majority. 250 ms of jitter on one replica's link refused half of the requests once |
@@ -19,7 +17,6 @@ Suspicions of independent model testers and developers that no test has confirme
 | Phones | Swift's `fetchClip` and `openStream` cannot be cancelled, because UniFFI forwards no cancellation. After repeated restarts, phones once stayed off one replica for over 20 s. A torn `index.copy` may block an eviction on a full disk |
 | Origins | An upload reserves its `Content-Length` at once. `status` can miss that all phones are cut off from one origin, and small clips take longer at long round trips than with 0.4.0 ([measurements](reproductions.md)) |
 | API | A client that trickles a body holds its memory. |
-| Upgrades | `scripts/check-upgrade` builds both executables from one source, so it [misses a new required field](season-walkthrough.md#findings). It should start from the last release |
 | Tests | Only a tester's script covers the coordinator's detection of a lost phone connection. No test covers the timer that retries a failed compaction |
 | Busy hosts | On busy cores, a tester saw a refusal after 3.04 s, and orders up to 1.2 s after an opt-out. None was traced |
 | Takeovers | A slow replica no longer blocks phones' reports of a planner, which weakens the guard against repeated takeovers. That was not run at full scale |

@@ -49,6 +49,6 @@ The two scripts that cut origin 0 off accepted 75 to 82% of their requests in tw
 
 At f8b10073, on private cores: the scripts for suspended apps, congestion, expired connections, a DNS outage, two address families and snapshots pass.
 
-- `retry_storm` fails, which is a regression. Its median first byte takes 0.55 and 0.68 s in two runs, against a limit of 0.5 s and 0.20 s at d54ec849. No request is late. The cause was not bisected.
+- `retry_storm` fails, which is a regression. Its median first byte takes 0.55 and 0.68 s in two runs, against a limit of 0.5 s and 0.20 s at d54ec849. No request is late. [The planner waits for the CPU](retries.md#the-first-byte-follows-the-planners-cpu).
 - The setup of `multicast_ignores_interface` fails at both commits: the phone has not joined its group.
 - `pocket_simulation` and `slow_dns_prevents_election` were not run.

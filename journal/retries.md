@@ -33,3 +33,20 @@ Not counting retries was the obvious fix, and it fails alone: the real median st
 
 **The penalty is bounded.** Restarting the wait at every early retry would lock out a fan who keeps tapping. An early retry is treated like
 any other while neither the bus nor the origin is busy, so no capacity stays unused for it.
+
+## The first byte follows the planner's CPU
+
+The real cell later had medians of 0.55 and 0.68 s, against 0.20 s before. The guesses were retries and a fuller bus. One run each at f87b6740, with all 406 processes on 4 cores:
+
+| Run | The machine's load average | First byte p50 | Completions/s |
+| --- | --- | --- | --- |
+| With retries | 15 to 80 | 0.45 s; 0.18 s in the first 10 s | 5.00 |
+| Without retries | about 200 | 0.76 s | 3.94 |
+| With retries, and the replicas' metrics | not recorded; the same builds were running | 0.67 s | 4.45 |
+| Simulated without retries, at the same sizes and rates | | 0.14 s, p99 3.96 s | |
+
+So it needs no retries, and the simulator, whose planner takes no time, does not show it with a full bus. In the third run a round took 20 to 28 ms of CPU time but 65 to 77 ms of
+wall time, and ended 135 to 168 ms late on average. There were 6 to 7 rounds a second instead of 20. Such a planner lengthens its rounds to 150 ms and plans them ahead of the bus, and a new request's first frames
+wait behind them. In the first run the time to the acceptance rose with the time to the first byte, from 0.06 to 0.17 s.
+
+Longer rounds and planning ahead (baee7b1a, 153a8ec0) came after the earlier measurement, and replaced refusals, which fits its 4.2 completions a second. That attribution was not bisected, and no run had spare cores.

@@ -19,7 +19,7 @@ mistakes that such users make. Three clusters of real processes ran in one netwo
 | Growth to three replicas; Prometheus 2.42 | State was kept, and a misspelled host refused. `XorcastAllReplicasDown` fired, and ended with the outage |
 | A venue without a radio | Five requests of 24 MB on one channel of 100 Mbit/s took 9.7 to 10.3 s, which is its rate |
 
-Not tried: `UpgradeRequired`, because all executables had one version number; five replicas; the 180 days' expiry; the bindings.
+Not tried: five replicas; the 180 days' expiry; the bindings.
 
 ## Findings
 
@@ -36,12 +36,33 @@ Not tried: `UpgradeRequired`, because all executables had one version number; fi
 | 9 | The column `expiry_date` | A warning, and no expiry | An error, as for `valid_from`, `valid_until` and two others |
 | 10 | The manual's `config nginx >> nginx.conf`, repeated after a move as it said | nginx rejected the second `stream` block | A runbook with an included file |
 | 11 | Undocumented: versions and revisions jump after growth; `--subtitles` replaces all languages; `advertise` resets an omitted list; no proxy for loopback or SOCKS | Each needed a guess | Documented |
-| 12 | An upgrade between two other development builds | Old and new replicas exchanged no heartbeats, whose required fields had changed. `status --wait` refused to continue, as it should | Open, and harmless before a release. As in finding 3, `scripts/check-upgrade` cannot see it, because both of its executables come from one source. It should start from the last release |
+| 12 | An upgrade between two other development builds | Old and new replicas exchanged no heartbeats, whose required fields had changed. `status --wait` refused to continue, as it should | `scripts/check-upgrade --from` starts from an earlier commit or executable, and [tests decode frozen messages](rolling-upgrade.md#messages-of-an-earlier-release) |
+| 13 | One replica of the new release among those of 0.4.0 | `status` showed both sides' views, and so advised replacing every server | It shows the problems of the latest protocol's replicas, whose remedy names their release. Only a unit test covers that |
+| 14 | A takedown during a match | Its figures named the clip by its ID | The state keeps the title for them until the match ends |
+| 15 | A token of another scope | The 403 did not name the right one, and the OpenAPI document required `operator` for a backup | It names the accepted tokens |
+| 16 | A damaged request body | Its error called it `body.bin` | "the request body" |
+| 17 | `status --wait` with a server that is not ready | It named no cause | It adds that of the server's `/readyz` |
 
-## Left as it is
+## Retiring an old app
 
-- With one replica of the new release among those of 0.4.0, `status` shows both sides' views, and so advises replacing every server. The changelog's steps avoid that state.
-- A match's figures name a taken-down clip by its ID, because a takedown removes the title.
-- A 403 does not name the scope that the call needs. The dashboard's sign-in does.
-- A damaged request body is called `body.bin` in its error.
-- `status --wait` names the server that is not ready, but not its cause.
+Another model, which had not written it either, followed that runbook with servers of 0.5.0, and phones of 0.5.0 and of a build numbered 0.4.9. It met no fault.
+
+| Step | Observation |
+| --- | --- |
+| `status` in `live` | `0.4.9  2 2 2` and `0.5.0  1 1 1` |
+| `min_phone_version` in `live`, above the servers' version, as `0.5` or as `v0.5.0` | Each was refused with its cause |
+| `min_phone_version=0.5.0` | Running and new old phones answered 426 within 9 ms, with both versions. The others played |
+| An old phone restarted with 0.5.0; then `0.0.0` | It played. So did the remaining old phone, without a restart |
+
+A retired phone still plays its cached clips offline. `status` does not count the phones that it rejects.
+
+## Late hosts
+
+In a run on several hosts, a starved host's phones get acknowledgments after the common end. The operator's host had read the placement records by then, so `check` reported them as forgotten.
+
+| Option | Verdict |
+| --- | --- |
+| Omit the acknowledgments after the common end | Used at first. `check` could not see their loss |
+| Each host reads its own phones' records | The replicas' hosts would still have to know when the last has ended |
+| Wait until no phone is connected | A starved or suspended phone is disconnected too |
+| **A host stops its radio once it has recorded its acknowledgments, and the operator's host waits up to 180 s for every radio's port to close** | Every host with phones has a radio, and the kernel accepts connections however late the host is. A radio that crashes ends the wait early, which can report a loss wrongly, but hides none |

@@ -175,7 +175,7 @@ xorcast workload generate --preset crowd --suspended-share 0.65 --min-suspension
 | --- | --- |
 | Overloaded replicas refused low renditions too | 93% of the requests from 4 to 6 s were refused, none from 8 to 10 s, and up to 48% from 22 to 36 s |
 | One replica gave all of its cells to overloaded ones | Its host lost 33% of its time. From 8 s on, it idled while the others planned 25 cells each |
-| Two phone hosts were starved | They lost 33 and 58%, and had 319 of the 435 late or unfinished requests. They ended 28 and 87 s after the others, and all of `check`'s forgotten placements were their acknowledgments; the harness now omits those after the common end |
+| Two phone hosts were starved | They lost 33 and 58%, and had 319 of the 435 late or unfinished requests. They ended 28 and 87 s after the others, and all of `check`'s forgotten placements were their acknowledgments; the operator's host now [waits for the others](season-walkthrough.md#late-hosts) |
 | A resumed app resolved every name of the venue | Over 100 lookups per connection to a replica took 8% of the sampled phone host, a quarter of its phones' time. They are now repeated only after a change of the network |
 | 24 origins are a load of their own | Before the match, each replica received 8,900 packets a second. The fill needs that many, but a venue's halftime does not |
 
