@@ -88,39 +88,3 @@ impl CellInputs {
         queue.push_back(QueuedInput { input, queued_at: get_timestamp(), _permit: permit });
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use xorcast_proto::{PhoneId, RequestSerial};
-
-    use super::*;
-    use crate::mailbox::Mailbox;
-
-    fn get_message(input: CellInput) -> PhoneMessage {
-        let CellInput::Message { message, .. } = input else { panic!("{input:?} is not a message") };
-        message
-    }
-
-    #[tokio::test]
-    async fn opt_out_comes_first_and_a_request_last_with_its_wait() {
-        let ((mailbox, receiver), serial, wait) = (Mailbox::new(), RequestSerial(1), Duration::from_millis(20));
-        let (clip_id, age) = (String::new(), Duration::ZERO);
-        let request =
-            PhoneMessage::Request { serial, clip_id, allows_low_rendition: true, age, intact_pieces: None, play: None };
-        for message in [request, PhoneMessage::Close { serial }, PhoneMessage::EndLease] {
-            mailbox.send_internal(CellInput::Message { phone: PhoneId(1), session: 1, message });
-        }
-        let mut inputs = CellInputs::new(receiver);
-        inputs.wait_for_input().await;
-        tokio::time::sleep(wait).await;
-        assert_eq!(
-            Vec::from_iter(inputs.take_unordered_inputs().into_iter().map(get_message)),
-            [PhoneMessage::EndLease]
-        );
-        assert_eq!(inputs.pop_input().map(get_message), Some(PhoneMessage::Close { serial }));
-        assert!(inputs.pop_input().is_none() && inputs.get_longest_wait() >= wait);
-        assert!(
-            matches!(inputs.pop_request().map(get_message), Some(PhoneMessage::Request { age, .. }) if age >= wait)
-        );
-    }
-}

@@ -125,38 +125,36 @@ mod tests {
     }
 
     #[test]
-    fn cpu_shortage_reduces_the_search_then_sheds_originals_then_refuses() {
+    fn cpu_shortage_reduces_the_search_then_sheds_originals() {
         let mut control = LoadControl::new();
         run_rounds(&mut control, |_| to_duration(60));
         assert!((0.4..=0.75).contains(&control.search_effort), "{}", control.search_effort);
         assert_eq!(control.shed_share, 0.0);
-        for (delay_ms, expected_shares) in
-            [(200, (0.0, 0.0)), (290, (0.3, 0.0)), (700, (1.0, 0.0)), (1100, (1.0, 0.5)), (1500, (1.0, 1.0))]
-        {
+        for (delay_ms, expected_share) in [(200, 0.0), (290, 0.3), (700, 1.0), (1100, 1.0), (1500, 1.0)] {
             run_rounds(&mut control, |_| to_duration(delay_ms));
-            assert_eq!((control.shed_share, control.refused_share), expected_shares, "{delay_ms} ms");
+            assert_eq!(control.shed_share, expected_share, "{delay_ms} ms");
             let excess_effort = control.search_effort - MIN_USEFUL_EFFORT * (1.0 - control.shed_share);
             assert!(excess_effort.abs() < 0.01, "{}", control.search_effort);
         }
         (0..2).for_each(|_| run_rounds(&mut control, |_| Duration::ZERO));
-        assert_eq!((control.search_effort, control.shed_share, control.refused_share), (1.0, 0.0, 0.0));
+        assert_eq!((control.search_effort, control.shed_share), (1.0, 0.0));
     }
 
     #[test]
     fn severe_cpu_shortage_reduces_the_search_until_the_lookahead_suffices() {
         let mut control = LoadControl::new();
         (0..3).for_each(|_| run_rounds(&mut control, |effort| to_duration(360).mul_f64(effort)));
-        assert_eq!((control.search_effort, control.shed_share, control.refused_share), (MIN_USEFUL_EFFORT, 0.0, 0.0));
+        assert_eq!((control.search_effort, control.shed_share), (MIN_USEFUL_EFFORT, 0.0));
         assert!(!control.lookahead.is_zero());
     }
 
     #[test]
-    fn search_and_admission_recover_within_60_rounds_of_a_saturation() {
+    fn search_recovers_within_60_rounds_of_a_saturation() {
         let mut control = LoadControl::new();
-        run_rounds(&mut control, |_| REFUSING_DELAYS.end);
-        assert_eq!((control.shed_share, control.refused_share), (1.0, 1.0));
+        run_rounds(&mut control, |_| to_duration(1500));
+        assert_eq!(control.shed_share, 1.0);
         run_rounds(&mut control, |_| Duration::ZERO);
-        assert_eq!((control.search_effort, control.refused_share), (1.0, 0.0));
+        assert_eq!(control.search_effort, 1.0);
     }
 
     #[test]
@@ -184,11 +182,11 @@ mod tests {
         let mut control = LoadControl::new();
         control.record_round_delay(to_duration(900));
         control.update_shed_share(Timestamp(0));
-        assert_eq!((control.shed_share, control.refused_share), (0.0, 0.0));
+        assert_eq!(control.shed_share, 0.0);
         for index in 1..200 {
             control.record_round_delay(to_duration(if index % 3 == 0 { 300 } else { 10 }));
             control.update_shed_share(Timestamp(0) + to_duration(50 * index));
-            assert_eq!((control.shed_share, control.refused_share), (0.0, 0.0));
+            assert_eq!(control.shed_share, 0.0);
         }
     }
 }
