@@ -97,6 +97,15 @@ pub enum CellInput {
     PeerRestarted(ReplicaIndex),
 }
 
+impl CellInput {
+    /// Adds the input's `wait` in the driver's queue to the age of a request, so that its deadline stays the same.
+    pub fn add_wait(&mut self, wait: std::time::Duration) {
+        if let Self::Message { message: PhoneMessage::Request { age, .. }, .. } = self {
+            *age = age.saturating_add(wait);
+        }
+    }
+}
+
 /// What the failure detector knows about one cell.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct OwnershipView {

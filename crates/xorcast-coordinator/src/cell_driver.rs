@@ -1,17 +1,17 @@
 //! Drives one [`CellController`]. The planner threads share the cells by work stealing.
 //!
-//! A cell that is short of CPU serves its accepted requests first: opt-outs, then rounds, reports and new requests.
+//! A turn handles the queued inputs, then the due rounds, and admits new requests in a limited time. So a cell that is
+//! short of CPU serves its accepted requests first. The simulator's `PlannerThread` takes the same steps.
 
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use xorcast_control::{CellController, CellInput, Output};
+use xorcast_control::{ADMISSION_TIME_SLICE, CellController, CellInput, MAX_ROUNDS_PER_TURN, Output};
 use xorcast_net::{get_thread_cpu_time, get_timestamp, sleep_until};
 use xorcast_proto::{CellId, CoordinatorMessage, Timestamp};
 
-use crate::cell_inputs::CellInputs;
 use crate::context::Context;
 use crate::mailbox::MailboxReceiver;
 use crate::metrics::Metrics;
@@ -24,13 +24,7 @@ const MAX_STREAM_LAG: Duration = Duration::from_millis(150);
 /// With more lag than this, no round is planned, because the UDP socket may have overflowed.
 const MAX_DATAGRAM_LAG: Duration = Duration::from_millis(700);
 const INPUT_LAG_POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// A cell handles inputs for this long before it yields its thread.
-const TIME_SLICE: Duration = Duration::from_millis(5);
-/// The same for new requests. An admission can take a whole [`TIME_SLICE`], and one per turn of a busy thread is too few.
-const REQUEST_TIME_SLICE: Duration = Duration::from_millis(20);
-/// A cell with a lookahead plans up to this many rounds in one turn, because its next turn can be several rounds away.
-const MAX_ROUNDS_PER_TURN: usize = 5;
-/// An input that has waited this long shows a shortage of CPU, like a round that is as late.
+/// Inputs that wait this long show a shortage of CPU, like a round that is as late.
 const MAX_INPUT_WAIT: Duration = Duration::from_millis(100);
 
 /// Fails only if the order log cannot be written.
@@ -42,31 +36,30 @@ pub async fn drive_cell(
     context.health.wait_until_ready().await;
     let mut configs = context.configs.control.subscribe();
     let controller = CellController::new(configs.borrow_and_update().clone(), cell, get_timestamp());
-    let inputs = CellInputs::new(inputs);
     let mut driver = CellDriver { context: &context, controller, inputs, outputs: Vec::new(), uses_datagrams: false };
     let mut statistics_due_at = Some(get_timestamp());
     loop {
         let timeout = driver.controller.next_timeout();
-        tokio::select! {
+        let first_input = tokio::select! {
             biased;
-            () = driver.inputs.wait_for_input() => {}
-            () = sleep_until(timeout.into_iter().chain(statistics_due_at).min()) => {}
-        }
+            Some((input, _)) = driver.inputs.recv() => Some(input),
+            () = std::future::ready(()), if driver.controller.has_queued_request() => None,
+            () = sleep_until(timeout.into_iter().chain(statistics_due_at).min()) => None,
+        };
         if configs.has_changed().unwrap_or(false) {
             driver.controller.set_config(configs.borrow_and_update().clone());
         }
         let started_at = get_timestamp();
-        driver.handle_inputs(CellInputs::pop_input, TIME_SLICE);
+        let delay = started_at - timeout.unwrap_or(started_at);
+        driver.controller.record_turn_delay(delay);
+        driver.receive_inputs(first_input, delay);
         // An input can make a round due in the past; that is no sign of a CPU shortage.
         let due_at = timeout.filter(|&time| time <= get_timestamp()).unwrap_or(started_at);
-        let has_backlog = driver.inputs.has_ordinary_input();
         let mut is_lagging = false;
         for _ in 0..MAX_ROUNDS_PER_TURN {
             is_lagging = is_lagging || !driver.handle_timeout(due_at)?;
         }
-        if !has_backlog {
-            driver.handle_inputs(CellInputs::pop_request, REQUEST_TIME_SLICE);
-        }
+        driver.admit_requests();
         let now = get_timestamp();
         context.metrics.cell_busy_seconds.inc_by(now.seconds_since(started_at));
         // A standby's statistics change only with its inputs.
@@ -74,9 +67,10 @@ pub async fn drive_cell(
             statistics_due_at = None;
             *context.cells[cell.0 as usize].statistics.lock() = driver.controller.get_statistics();
         }
-        if is_lagging && driver.inputs.is_empty() {
+        let has_work = !driver.inputs.is_empty() || driver.controller.has_queued_request();
+        if is_lagging && !has_work {
             tokio::time::sleep(INPUT_LAG_POLL_INTERVAL).await;
-        } else if !driver.inputs.is_empty() || driver.controller.next_timeout().is_some_and(|time| time <= now) {
+        } else if has_work || driver.controller.next_timeout().is_some_and(|time| time <= now) {
             tokio::task::yield_now().await;
         }
     }
@@ -85,41 +79,53 @@ pub async fn drive_cell(
 struct CellDriver<'a> {
     context: &'a Arc<Context>,
     controller: CellController,
-    inputs: CellInputs,
+    inputs: MailboxReceiver<CellInput>,
     outputs: Vec<Output>,
     /// Most phones of the last round had a datagram path.
     uses_datagrams: bool,
 }
 
 impl CellDriver<'_> {
-    /// Handles the inputs that `pop` returns, for up to `duration`.
-    fn handle_inputs(&mut self, pop: fn(&mut CellInputs) -> Option<CellInput>, duration: Duration) {
-        let slice_end = get_timestamp() + duration;
-        while let Some(input) = (get_timestamp() < slice_end).then(|| pop(&mut self.inputs)).flatten() {
+    /// Passes on `first_input` and those that the mailbox has now. They have waited for up to about `wait`.
+    fn receive_inputs(&mut self, first_input: Option<CellInput>, wait: Duration) {
+        let Self { context, controller, inputs, outputs, .. } = self;
+        let queued_inputs = (0..inputs.len()).map_while(|_| Some(inputs.try_recv().ok()?.0));
+        for mut input in first_input.into_iter().chain(queued_inputs) {
+            input.add_wait(wait);
+            controller.set_running_period(context.running_period.lock().clone());
             // A guard delays commits, so it covers only this call.
-            let state = self.context.venue.read_state();
-            self.controller.set_running_period(self.context.running_period.lock().clone());
-            self.controller.handle_input(get_timestamp(), &state, input, &mut self.outputs);
+            controller.receive_input(get_timestamp(), &context.venue.read_state(), input, outputs);
         }
-        self.outputs.drain(..).for_each(|output| self.context.deliver_output(output));
+        outputs.drain(..).for_each(|output| context.deliver_output(output));
+    }
+
+    fn admit_requests(&mut self) {
+        let Self { context, controller, outputs, .. } = self;
+        let Some(slice_end) = controller.has_queued_request().then(|| get_thread_cpu_time() + ADMISSION_TIME_SLICE)
+        else {
+            return;
+        };
+        while controller.has_queued_request() && get_thread_cpu_time() < slice_end {
+            controller.set_running_period(context.running_period.lock().clone());
+            controller.admit_next_request(get_timestamp(), &context.venue.read_state(), outputs);
+            outputs.drain(..).for_each(|output| context.deliver_output(output));
+        }
     }
 
     /// Runs the controller's timeout if it is due, as it has been since `due_at`. Returns false if lag prevents that.
     fn handle_timeout(&mut self, due_at: Timestamp) -> io::Result<bool> {
-        let Self { context, controller, inputs, outputs, uses_datagrams } = self;
-        if controller.next_timeout().is_none_or(|time| time > get_timestamp()) {
+        if self.controller.next_timeout().is_none_or(|time| time > get_timestamp()) {
             return Ok(true);
         }
-        let state = context.venue.read_state();
+        let context = self.context;
         let (read_at, input_lag) = (get_timestamp(), context.input_lag.get_lag());
-        controller.set_running_period(context.running_period.lock().clone());
         // A round is planned with every opt-out that has arrived.
-        if controller.is_planning() {
+        if self.controller.is_planning() {
             context.phones.read_queued_datagrams(|connection, message| forward_datagram(context, connection, message));
-            for input in inputs.take_unordered_inputs() {
-                controller.handle_input(get_timestamp(), &state, input, outputs);
-            }
+            self.receive_inputs(None, Duration::ZERO);
         }
+        let (Self { controller, outputs, uses_datagrams, .. }, state) = (self, context.venue.read_state());
+        controller.set_running_period(context.running_period.lock().clone());
         let now = get_timestamp();
         let input_lag = input_lag + (now - read_at);
         let is_permitted = input_lag <= if *uses_datagrams { MAX_DATAGRAM_LAG } else { MAX_STREAM_LAG };
@@ -128,8 +134,7 @@ impl CellDriver<'_> {
             controller.handle_timeout(now, &state, outputs);
             if let Some(delay) = timer.record_round(&context.metrics, outputs) {
                 context.metrics.reduced_effort_count.inc_by(controller.is_search_reduced().into());
-                let backlog = Some(input_lag.max(inputs.get_longest_wait())).filter(|&wait| wait > MAX_INPUT_WAIT);
-                controller.record_round_delay(delay.max(backlog.unwrap_or_default()));
+                controller.record_round_delay(if input_lag > MAX_INPUT_WAIT { delay.max(input_lag) } else { delay });
                 *uses_datagrams = filter_stream_orders(context, outputs, input_lag > MAX_STREAM_LAG);
             }
         } else {

@@ -16,7 +16,6 @@ mod api;
 mod attendance;
 mod catalog_feed;
 mod cell_driver;
-mod cell_inputs;
 mod command_level;
 mod commit_stall;
 mod configs;

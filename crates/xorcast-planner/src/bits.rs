@@ -123,12 +123,22 @@ fn find_nonzero_words(block: Block) -> u8 {
     mask
 }
 
-/// Returns one bit for each of up to 64 `values` that is in `start..end`.
 #[inline(always)]
-fn find_values(values: &[f32], start: f32, end: f32) -> u64 {
+fn select_indexes<T: Copy>(target: &mut Vec<u64>, values: &[T], is_selected: impl Fn(T) -> bool + Copy) {
+    let (chunks, remainder) = values.as_chunks::<64>();
+    target.resize(chunks.len() + 1, 0);
+    for (word, chunk) in target.iter_mut().zip(chunks) {
+        *word = select_bits(chunk, is_selected);
+    }
+    target[chunks.len()] = select_bits(remainder, is_selected);
+}
+
+/// Returns one bit for each of up to 64 `values`.
+#[inline(always)]
+fn select_bits<T: Copy>(values: &[T], is_selected: impl Fn(T) -> bool) -> u64 {
     let mut mask = 0;
     for (index, value) in values.iter().enumerate() {
-        mask |= u64::from((*value >= start) & (*value < end)) << index;
+        mask |= u64::from(is_selected(*value)) << index;
     }
     mask
 }
@@ -221,12 +231,12 @@ vectorize! {
 
     /// Replaces the contents of `target` with the indexes of the `values` in `start..end`. Its last block can be partial.
     pub fn assign_band(target: &mut Vec<u64>, values: &[f32], start: f32, end: f32) {
-        let (chunks, remainder) = values.as_chunks::<64>();
-        target.resize(chunks.len() + 1, 0);
-        for (word, chunk) in target.iter_mut().zip(chunks) {
-            *word = find_values(chunk, start, end);
-        }
-        target[chunks.len()] = find_values(remainder, start, end);
+        select_indexes(target, values, |value| (value >= start) & (value < end));
+    }
+
+    /// Like [`assign_band`], with the indexes of the `words` that intersect `mask`.
+    pub fn assign_intersecting_words(target: &mut Vec<u64>, words: &[u64], mask: u64) {
+        select_indexes(target, words, |word| word & mask != 0);
     }
 
     /// Returns the highest index that is in both sets.
@@ -295,9 +305,8 @@ pub fn iterate_from(words: &[u64], start: usize) -> impl Iterator<Item = usize> 
     (start..words.len()).chain(0..start).flat_map(|word_index| iterate_word(word_index, words[word_index]))
 }
 
-/// Iterates over the indexes of `word`, which is at `word_index` in its set.
 #[inline]
-pub fn iterate_word(word_index: usize, mut word: u64) -> impl Iterator<Item = usize> {
+fn iterate_word(word_index: usize, mut word: u64) -> impl Iterator<Item = usize> {
     std::iter::from_fn(move || Some(word_index * 64 + pop_bit(&mut word)?))
 }
 

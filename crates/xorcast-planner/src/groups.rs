@@ -6,6 +6,7 @@
 use arrayvec::ArrayVec;
 use xorcast_proto::MAX_SEGMENTS;
 
+use crate::bits;
 use crate::cell::Cell;
 use crate::clip::ClipSlot;
 use crate::matcher::Matcher;
@@ -159,7 +160,7 @@ impl Group {
 }
 
 /// A Bloom filter of requests. A scan for a few requests skips most groups by theirs.
-pub type Signature = u128;
+pub type Signature = u64;
 
 pub fn get_signature(request: RequestSlot) -> Signature {
     1 << (request % Signature::BITS as usize)
@@ -187,13 +188,10 @@ impl GroupPool {
 
     /// Passes the index of each group that has a request of `signature` to `visit`, and those of some other groups.
     #[inline]
-    pub fn visit_matching_groups(&self, signature: Signature, mut visit: impl FnMut(usize)) {
-        // A branch for each group would be unpredictable.
-        for (chunk_index, chunk) in self.signatures.chunks(64).enumerate() {
-            let append_bit = |mask, other: &Signature| mask << 1 | u64::from(other & signature != 0);
-            let mask = chunk.iter().rev().fold(0, append_bit);
-            crate::bits::iterate_word(chunk_index, mask).for_each(&mut visit);
-        }
+    pub fn visit_matching_groups(&self, signature: Signature, visit: impl FnMut(usize)) {
+        let mut matching = Vec::new();
+        bits::assign_intersecting_words(&mut matching, &self.signatures, signature);
+        bits::iterate(&matching).for_each(visit);
     }
 
     fn push_group(&mut self, group: Group, senders: SenderList) {

@@ -32,6 +32,7 @@ mod request;
 mod round;
 mod schedule;
 mod segments;
+mod shedding;
 mod silent_requests;
 mod streaming;
 mod tuning;

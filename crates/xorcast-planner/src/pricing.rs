@@ -19,6 +19,8 @@ const AIRTIME_EXPONENT: f64 = 0.6;
 const DRAINING_TIMES_S: Range<f64> = 10.0..50.0;
 /// The typical work of an arrival is the mean of about this many.
 const ARRIVAL_SAMPLE_COUNT: f64 = 50.0;
+/// A request that is shed without a test counts as the costliest of up to this many tested ones.
+const COSTLY_SAMPLE_COUNT: u32 = 4;
 
 /// In transmissions; see [`ArrivalCounts`].
 #[derive(Clone, Copy, Debug)]
@@ -56,13 +58,15 @@ impl Estimate {
         let low_count = f64::from(low_piece_count) * (priced_count / f64::from(clip.source_piece_count));
         Self { cost, work, due_work, low_work: (low_count / (1.0 + clip.expected_overlap)).min(work) }
     }
+
+    fn get_priced_cost(&self) -> f64 {
+        (self.cost - self.low_work).max(0.0)
+    }
 }
 
 #[derive(Debug)]
 pub struct Pricing {
     cell: CellId,
-    /// The share of the originals, from 0 to 1, that are refused whatever the price. The costliest go first.
-    pub shed_share: f64,
     /// The cell's recent requests, and how many of them a typical mix would have lost to its price.
     request_count: RateMeter,
     refused_count: RateMeter,
@@ -79,6 +83,8 @@ pub struct Pricing {
     /// The mean of the last `sample_count` arrivals.
     arrival_work: DueWork,
     sample_count: f64,
+    /// That of the costliest of the last few tested requests, and how many have been tested since.
+    costly_estimate: Option<(Estimate, u32)>,
 }
 
 impl Pricing {
@@ -86,7 +92,6 @@ impl Pricing {
         let meter = RateMeter::new(PRICE_MEMORY_S);
         Self {
             cell,
-            shed_share: 0.0,
             request_count: meter,
             refused_count: meter,
             totals: None,
@@ -97,6 +102,7 @@ impl Pricing {
             busy_time: meter,
             arrival_work: DueWork::default(),
             sample_count: 0.0,
+            costly_estimate: None,
         }
     }
 
@@ -107,19 +113,15 @@ impl Pricing {
         now: Timestamp,
         (history, forecast): (&ArrivalHistory, &ArrivalForecast),
         bus: Option<(Capacity, Option<PlaybackLoad>)>,
-        Estimate { cost, work, low_work, due_work }: Estimate,
+        estimate: Estimate,
         is_retry: bool,
     ) -> Option<f64> {
-        let cost = (cost - low_work).max(0.0);
+        let cost = estimate.get_priced_cost();
         if !is_retry {
-            self.totals.get_or_insert_with(|| history.get_totals(self.cell)).add_request(
-                cost,
-                work - low_work,
-                low_work,
-            );
-            self.sample_count = (self.sample_count + 1.0).min(ARRIVAL_SAMPLE_COUNT);
-            self.arrival_work.blend_with(&due_work, self.sample_count.recip());
-            self.unreported_second.get_or_insert(get_second(now));
+            self.count_arrival(now, history, estimate);
+            let is_kept = |&(other, age): &(Estimate, u32)| other.get_priced_cost() > cost && age < COSTLY_SAMPLE_COUNT;
+            let aged = self.costly_estimate.map(|(other, age)| (other, age + 1));
+            self.costly_estimate = aged.filter(is_kept).or(Some((estimate, 0)));
         }
         let price = bus.map_or(f64::INFINITY, |(capacity, playback_load)| {
             let efficiency = self.measure_efficiency(now, capacity);
@@ -134,7 +136,20 @@ impl Pricing {
         }
         let quantile = history.get_recent().get_cost_quantile(cost);
         let has_room = !is_retry || bus.is_none_or(|(capacity, _)| capacity.has_room_for_retry());
-        (has_room && cost <= price && quantile <= 1.0 - self.shed_share).then_some(quantile)
+        (has_room && cost <= price).then_some(quantile)
+    }
+
+    /// Counts a request for an original that has no estimate. Otherwise the forecast, and with it the price, would fall.
+    pub fn count_shed_arrival(&mut self, now: Timestamp, history: &ArrivalHistory) {
+        self.costly_estimate.into_iter().for_each(|(estimate, _)| self.count_arrival(now, history, estimate));
+    }
+
+    fn count_arrival(&mut self, now: Timestamp, history: &ArrivalHistory, estimate: Estimate) {
+        let totals = self.totals.get_or_insert_with(|| history.get_totals(self.cell));
+        totals.add_request(estimate.get_priced_cost(), estimate.work - estimate.low_work, estimate.low_work);
+        self.sample_count = (self.sample_count + 1.0).min(ARRIVAL_SAMPLE_COUNT);
+        self.arrival_work.blend_with(&estimate.due_work, self.sample_count.recip());
+        self.unreported_second.get_or_insert(get_second(now));
     }
 
     /// Returns the share of a typical mix of requests that the cell's recent prices refuse.

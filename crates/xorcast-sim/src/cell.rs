@@ -16,6 +16,7 @@ use crate::context::{Context, to_seconds};
 use crate::coordinator::ClusterView;
 use crate::message::{Mailbox, Message, Outbox, PhoneInput, find_next_time};
 use crate::phone::PhoneNode;
+use crate::planner_thread::PlannerThread;
 use crate::runtime::{Records, Runtime};
 use crate::statistics::{Counters, IdleGap};
 
@@ -26,6 +27,8 @@ pub(crate) struct Cell<'a> {
     bus_mbit_s: f64,
     /// Indexed by replica; `None` while the replica is not ready.
     controllers: Vec<Option<CellController>>,
+    /// Parallels `controllers`; `None` if planning takes no time.
+    threads: Vec<Option<PlannerThread>>,
     idle_time_s: f64,
 }
 
@@ -69,6 +72,7 @@ impl<'a> Cell<'a> {
             bus,
             bus_mbit_s: scenario.bus_mbit_s,
             controllers,
+            threads: (0..scenario.coordinator_count).map(|_| None).collect(),
             idle_time_s: 0.0,
         }
     }
@@ -138,17 +142,26 @@ impl<'a> Cell<'a> {
     }
 
     fn list_timeouts(&self, cluster: &ClusterView) -> impl Iterator<Item = Option<Timestamp>> {
-        let running = self.controllers.iter().zip(&cluster.statuses).filter(|(_, status)| !status.is_paused);
-        let timeouts = running.map(|(controller, _)| controller.as_ref()?.next_timeout());
+        let timeouts = (0..self.controllers.len()).map(|index| self.get_controller_timeout(index, cluster));
         timeouts.chain([self.runtime.mailbox.get_next_time(), self.runtime.timers.peek().map(|timer| timer.0.0)])
+    }
+
+    fn get_controller_timeout(&self, index: usize, cluster: &ClusterView) -> Option<Timestamp> {
+        let controller = self.controllers[index].as_ref().filter(|_| !cluster.statuses[index].is_paused)?;
+        self.threads[index]
+            .as_ref()
+            .map_or_else(|| controller.next_timeout(), |thread| thread.get_next_turn(controller))
     }
 
     fn update_replicas(&mut self, now: Timestamp, cluster: &ClusterView) {
         self.runtime.mailbox.update_statuses(&cluster.statuses);
         for ((controller, status), config) in self.controllers.iter_mut().zip(&cluster.statuses).zip(&cluster.configs) {
+            let thread = &mut self.threads[usize::from(config.replica.0)];
+            thread.iter_mut().filter(|_| status.is_paused).for_each(|thread| thread.running_since = now);
             if controller.is_some() == status.is_ready {
                 continue;
             }
+            *thread = self.runtime.context.options.planner_cores.map(|cores| PlannerThread::new(cores, now));
             match controller.take() {
                 Some(crashed) => self.runtime.counters.add_controller(&crashed.get_statistics()),
                 None => *controller = Some(CellController::new(config.clone(), self.runtime.cell, now)),
@@ -161,12 +174,16 @@ impl<'a> Cell<'a> {
 
     /// Runs before the messages of the same time, so a resumed replica first acts on its obsolete state.
     fn handle_controller_timeouts(&mut self, now: Timestamp, cluster: &ClusterView) {
-        for (replica, status) in (0..).map(ReplicaIndex).zip(&cluster.statuses) {
-            if let Some(controller) = &mut self.controllers[usize::from(replica.0)]
-                && !status.is_paused
-                && controller.next_timeout().is_some_and(|time| time <= now)
+        for index in 0..self.controllers.len() {
+            if self.get_controller_timeout(index, cluster).is_some_and(|time| time <= now)
+                && let Some(controller) = &mut self.controllers[index]
             {
-                controller.handle_timeout(now, cluster.get_state(replica), &mut self.runtime.control_outputs);
+                let replica = ReplicaIndex(index as u8);
+                let (state, outputs) = (cluster.get_state(replica), &mut self.runtime.control_outputs);
+                match &mut self.threads[index] {
+                    Some(thread) => thread.run_turn(now, controller, state, outputs),
+                    None => controller.handle_timeout(now, state, outputs),
+                }
                 self.send_controller_outputs(now, replica);
             }
         }
@@ -179,7 +196,9 @@ impl<'a> Cell<'a> {
                 node.handle_input(now, input, &cluster.statuses, &mut self.bus, &mut self.runtime);
             }
             Message::Controller(_, replica, input) => {
-                if let Some(controller) = &mut self.controllers[usize::from(replica.0)] {
+                if let Some(thread) = &mut self.threads[usize::from(replica.0)] {
+                    thread.push_input(input);
+                } else if let Some(controller) = &mut self.controllers[usize::from(replica.0)] {
                     controller.handle_input(now, cluster.get_state(replica), input, &mut self.runtime.control_outputs);
                     self.send_controller_outputs(now, replica);
                 }

@@ -11,6 +11,8 @@ pub struct SimulationOptions {
     pub is_tracing_frames: bool,
     /// Logs every message that these phones send or receive, except frames.
     pub traced_phones: Vec<PhoneId>,
+    /// The cores that a replica has for each cell. With `None`, planning takes no time.
+    pub planner_cores: Option<f64>,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -17,6 +17,7 @@ mod library;
 mod message;
 mod origins;
 mod phone;
+mod planner_thread;
 mod runtime;
 mod statistics;
 mod venue;

@@ -16,6 +16,7 @@ use xorcast_proto::{
 };
 
 use super::context::{Context, TICK_INTERVAL};
+use super::load_control::MAX_ADMISSION_WAIT;
 use super::requests::{ActiveRequest, OpenRequests, PendingRequest, Proposal, build_request_spec, get_request_range};
 use crate::{AdmittedPlay, ClipVersion, Command, Output, Phase, ReplicaInput, Response};
 
@@ -26,13 +27,15 @@ const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_REQUEST_BURST: u32 = 100;
 /// Range of `retry_after` in the refusals that are not the planner's.
 const RETRY_AFTER_MS: std::ops::Range<u64> = 2000..6000;
+/// The same for a request that a saturated replica has not tested.
+const SATURATED_RETRY_AFTER_MS: std::ops::Range<u64> = 5000..15_000;
 
 fn draw_refusal(context: &mut Context, reason: RefusalReason) -> Refusal {
     Refusal { reason, retry_after: Duration::from_millis(context.shared.random.u64(RETRY_AFTER_MS)) }
 }
 
 impl OpenRequests {
-    /// Answers a request that needs no admission, and otherwise holds it for [`Self::admit_held_request`].
+    /// Answers a request that needs no admission, and otherwise holds it for one.
     pub(super) fn handle_request(
         &mut self,
         context: &mut Context,
@@ -114,10 +117,29 @@ impl OpenRequests {
         self.release_repeated_requests(context);
         let mut held: Vec<_> = self.pending_requests.iter().map(|(&id, request)| (request.requested_at, id)).collect();
         held.sort_unstable();
-        held.into_iter().for_each(|(_, id)| self.admit_held_request(context, id));
+        held.into_iter().for_each(|(_, id)| self.admit_held_request(context, id, Duration::ZERO));
     }
 
-    pub(super) fn admit_held_request(&mut self, context: &mut Context, id: RequestId) {
+    pub(super) fn admit_next_request(&mut self, context: &mut Context) {
+        if let Some((id, queued_at)) = self.queued_requests.pop_front() {
+            self.admit_held_request(context, id, context.now - queued_at);
+        }
+    }
+
+    /// Refuses the requests that have waited too long for CPU time. It must precede each admission.
+    pub(super) fn refuse_excess_requests(&mut self, context: &mut Context) {
+        let now = context.now;
+        while let Some((id, _)) =
+            self.queued_requests.pop_front_if(|(_, queued_at)| now - *queued_at > MAX_ADMISSION_WAIT)
+        {
+            if self.pending_requests.get(&id).is_some_and(|request| request.proposal.is_none()) {
+                self.refuse_untested_request(context, id);
+            }
+        }
+    }
+
+    /// `wait` is the time for which the request has been queued.
+    fn admit_held_request(&mut self, context: &mut Context, id: RequestId, wait: Duration) {
         let Some(request) = self.pending_requests.get(&id).filter(|request| request.proposal.is_none()) else { return };
         let state = context.state;
         let version = state.get_current_version(&request.clip_id).filter(|_| state.get_phase() != Phase::Closed);
@@ -128,11 +150,22 @@ impl OpenRequests {
                 None => self.refuse_with_jitter(context, id, RefusalReason::UnknownClip),
             };
         }
-        // Pricing an original costs most of an admission's CPU time, and heavy shedding would refuse it anyway.
-        let shed_share = context.shared.load_control.shed_share;
-        let skips_original = shed_share > 0.0 && context.shared.random.f64() < shed_share.powi(3);
         let low_rendition = version.and_then(|version| self.find_low_rendition(context, id, version));
-        self.admit_version(context, id, low_rendition.filter(|_| skips_original).or(version).cloned());
+        let shed_share = context.shared.load_control.get_shed_share(wait, low_rendition.is_some());
+        let is_shed = version.is_some_and(|version| {
+            let clip = (version.content, version.manifest.payload.source_piece_count);
+            self.planner.shed_original(context.now, state, clip, request.is_retry, shed_share)
+        });
+        match low_rendition {
+            _ if !is_shed => self.admit_version(context, id, version.cloned()),
+            Some(low) => self.admit_version(context, id, Some(low.clone())),
+            None => self.refuse_untested_request(context, id),
+        }
+    }
+
+    fn refuse_untested_request(&mut self, context: &mut Context, id: RequestId) {
+        let retry_after = Duration::from_millis(context.shared.random.u64(SATURATED_RETRY_AFTER_MS));
+        self.refuse_request(context, id, Refusal { reason: RefusalReason::Overloaded, retry_after });
     }
 
     fn admit_version(&mut self, context: &mut Context, id: RequestId, version: Option<ClipVersion>) {
@@ -149,6 +182,7 @@ impl OpenRequests {
                 ..build_request_spec(id, version, deadline, request.build_play_terms(version))
             }
         });
+        context.shared.admission_test_count += 1;
         let is_resumed = request.get_resumed_play().is_some();
         let play = spec.as_ref().and_then(|spec| Some(AdmittedPlay { terms: spec.play?, is_resumed }));
         let book_request = |spec: RequestSpec| {

@@ -24,6 +24,8 @@ pub(super) struct Shared {
     pub(super) departed_phones: FxHashMap<PhoneId, Timestamp>,
     pub(super) counters: CellCounters,
     pub(super) load_control: LoadControl,
+    /// Counts the renditions that admissions have tested.
+    pub(super) admission_test_count: u64,
     pub(super) last_proposal_serial: u64,
     pub(super) random: fastrand::Rng,
 }

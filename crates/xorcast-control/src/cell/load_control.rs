@@ -2,8 +2,8 @@
 //!
 //! First its effort falls: rounds become longer, are planned earlier, and have a smaller search and fewer senders. That
 //! lets rounds be late without an idle bus, and beyond that slack several rounds are planned at once. Only a standing
-//! queue that also outdates the phones' reports sheds new originals, in proportion to its length. Low renditions cost
-//! little, so all new requests are refused only when their decisions would come near their timeout.
+//! queue that also outdates the phones' reports sheds new originals, in proportion to its length. New requests get the
+//! time that rounds leave, and only one that has itself waited too long for it is refused (journal/overload.md).
 //!
 //! The only evidence is the replica's own queue: how late its rounds end, and how long its inputs wait. A phone's delay
 //! is never evidence, because a suspended app or a slow link causes it beside an idle replica.
@@ -23,8 +23,6 @@ const REPORTED_ROUND_DELAY: Duration = Duration::from_millis(90);
 const WINDOW_DURATION: Duration = Duration::from_millis(500);
 /// The standing delays over which the shed share rises from 0 to 1. Beyond them, phones report an unresponsive planner.
 const SHEDDING_DELAYS: Range<Duration> = Duration::from_millis(200)..Duration::from_millis(500);
-/// The same for the refused share.
-const REFUSING_DELAYS: Range<Duration> = Duration::from_millis(700)..Duration::from_millis(1500);
 /// The most that the shed share falls in a window, because an accepted request causes work for up to a deadline.
 const MAX_SHED_DECREASE: f64 = 0.1;
 /// Rounds are planned this many times the median delay ahead of the bus, which covers most delays.
@@ -32,12 +30,23 @@ const LEAD_FACTOR: f64 = 1.5;
 /// Limit on [`LoadControl::lookahead`]. A new request's first frames wait that much longer.
 const MAX_LOOKAHEAD: Duration = Duration::from_millis(600);
 
+/// The most that the standing delay sheds of the originals that have a low rendition. Theirs would cost about as much.
+const MAX_DOWNGRADED_SHARE: f64 = 0.7;
+/// A request that has waited this long for its admission shows that others may be refused, and has the second limit.
+const URGENT_ADMISSION_WAIT: Duration = Duration::from_millis(300);
+const URGENT_DOWNGRADED_SHARE: f64 = 0.9;
+/// A request is refused after this wait. Its arrival and its commit each take a further turn, within the phone's timeout.
+pub(super) const MAX_ADMISSION_WAIT: Duration = Duration::from_millis(700);
+
+/// A cell with a lookahead plans up to this many rounds in one turn, because its next turn can be several rounds away.
+pub const MAX_ROUNDS_PER_TURN: usize = 5;
+/// A turn ends with admissions for this much CPU time. In elapsed time, one preemption would end them.
+pub const ADMISSION_TIME_SLICE: Duration = Duration::from_millis(10);
+
 pub(super) struct LoadControl {
     pub(super) search_effort: f64,
-    /// See [`xorcast_planner::Planner::set_load_shedding`].
+    /// From 0 to 1; see [`Self::get_shed_share`].
     pub(super) shed_share: f64,
-    /// The share of new requests that are refused without an admission.
-    pub(super) refused_share: f64,
     /// See [`xorcast_planner::Planner::set_lookahead`].
     pub(super) lookahead: Duration,
     window_end: Timestamp,
@@ -52,7 +61,6 @@ impl LoadControl {
         Self {
             search_effort: 1.0,
             shed_share: 0.0,
-            refused_share: 0.0,
             lookahead: Duration::ZERO,
             window_end: Timestamp(0),
             window_delays: Vec::new(),
@@ -71,6 +79,28 @@ impl LoadControl {
             self.search_effort = (0.85 * self.search_effort).max(MIN_USEFUL_EFFORT * (1.0 - self.shed_share));
         } else if delay < max_delay / 2 {
             self.search_effort = (self.search_effort + 0.02).min(1.0);
+        }
+    }
+
+    /// Orders can pause because turns are late. A window without a round would then show no delay, and end the shedding.
+    pub(super) fn record_turn_delay(&mut self, delay: Duration) {
+        if delay > REPORTED_ROUND_DELAY && self.window_delays.is_empty() {
+            self.window_delays.push(delay);
+            self.has_overload_evidence = true;
+        }
+    }
+
+    /// Returns the median delay of the last window.
+    pub(super) fn get_usual_delay(&self) -> Duration {
+        self.previous_median_delay
+    }
+
+    /// Returns the argument of [`xorcast_planner::Planner::shed_original`] for a request that has been queued for `wait`.
+    pub(super) fn get_shed_share(&self, wait: Duration, has_low_rendition: bool) -> f64 {
+        match has_low_rendition {
+            true if wait > URGENT_ADMISSION_WAIT => URGENT_DOWNGRADED_SHARE,
+            true => MAX_DOWNGRADED_SHARE * self.shed_share,
+            false => self.shed_share,
         }
     }
 
@@ -94,7 +124,6 @@ impl LoadControl {
         let median_delay = delays.get(delays.len() / 2).copied().unwrap_or_default();
         let standing_delay = median_delay.min(std::mem::replace(&mut self.previous_median_delay, median_delay));
         self.shed_share = compute_share(standing_delay, SHEDDING_DELAYS, self.shed_share - MAX_SHED_DECREASE);
-        self.refused_share = compute_share(standing_delay, REFUSING_DELAYS, 0.0);
         let lead = median_delay.mul_f64(LEAD_FACTOR);
         self.lookahead = lead.saturating_sub(get_round_duration(0.0)).min(MAX_LOOKAHEAD);
     }
@@ -174,6 +203,16 @@ mod tests {
         for (delay_ms, expected_ms) in [(100, 0), (200, 150), (900, 600), (10, 0)] {
             run_rounds(&mut control, |_| to_duration(delay_ms));
             assert_eq!(control.lookahead, to_duration(expected_ms), "{delay_ms} ms");
+        }
+    }
+
+    #[test]
+    fn late_turns_without_rounds_keep_shedding() {
+        let mut control = LoadControl::new();
+        for index in 0..10 {
+            control.record_turn_delay(to_duration(800));
+            control.update_shed_share(Timestamp(0) + to_duration(800 * index));
+            assert_eq!(control.shed_share, f64::from(index > 0));
         }
     }
 

@@ -1,6 +1,6 @@
 //! The open requests of a planner's term, and how they end. `admission` and `resumption` add the ways in.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -29,7 +29,7 @@ pub(super) struct PendingRequest {
     pub(super) requested_at: Timestamp,
     /// When to show the phone that the planner is running, so that a slow commit causes no takeover.
     pub(super) acknowledge_at: Timestamp,
-    /// `None` during the warm-up.
+    /// `None` during the warm-up, and while the request is queued.
     pub(super) proposal: Option<Proposal>,
 }
 
@@ -77,6 +77,8 @@ pub(super) struct ResumptionCount {
 pub(super) struct OpenRequests {
     pub(super) planner: Planner,
     pub(super) pending_requests: BTreeMap<RequestId, PendingRequest>,
+    /// The pending requests that wait for CPU time, oldest first, with the times of their arrival.
+    pub(super) queued_requests: VecDeque<(RequestId, Timestamp)>,
     pub(super) active_requests: BTreeMap<RequestId, ActiveRequest>,
     pub(super) resumption_counts: FxHashMap<RequestId, ResumptionCount>,
     /// Refused requests whose admissions can have committed. It ends with the term, because the next planner can accept them.
@@ -97,6 +99,7 @@ impl OpenRequests {
         Self {
             planner,
             pending_requests: BTreeMap::new(),
+            queued_requests: VecDeque::new(),
             active_requests: BTreeMap::new(),
             resumption_counts: FxHashMap::default(),
             refused_requests: CloseQueue::default(),

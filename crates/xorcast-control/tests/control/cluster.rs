@@ -50,6 +50,8 @@ pub struct Cluster {
     pub is_log_available: bool,
     /// Whether phones report sampled orders as sent.
     pub confirms_orders: bool,
+    /// Whether new requests stay queued.
+    pub defers_admissions: bool,
     outputs: [Vec<Output>; 3],
 }
 
@@ -94,6 +96,7 @@ impl Cluster {
             cut_links: BTreeSet::new(),
             is_log_available: true,
             confirms_orders: false,
+            defers_admissions: false,
             outputs: Default::default(),
         };
         cluster.nodes = (0..3).map(|index| cluster.create_node(index)).collect();
@@ -236,6 +239,9 @@ impl Cluster {
         match output {
             Output::Phone { .. } if node.drops_phone_output => {}
             Output::Phone { phone, message } => self.handle_phone_input(phone.0 as usize, index, message),
+            Output::Cell { cell, input } if self.defers_admissions => {
+                node.cells[cell.0 as usize].receive_input(self.now, state, input, outputs)
+            }
             Output::Cell { cell, input } => node.cells[cell.0 as usize].handle_input(self.now, state, input, outputs),
             Output::Replica(input) => node.replica.handle_input(self.now, state, input, outputs),
             Output::Heartbeat { replica, heartbeat } => {

@@ -21,6 +21,7 @@ mod ownership;
 mod placement;
 mod plays;
 mod prefetch;
+mod queued_requests;
 mod readiness;
 mod renditions;
 mod reopening;

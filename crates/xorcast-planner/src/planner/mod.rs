@@ -9,8 +9,8 @@ use std::time::Duration;
 use xorcast_admission::time_budget::FAULT_GAP_S;
 use xorcast_admission::{ArrivalReport, Booking, CellLoad};
 use xorcast_proto::{
-    CellId, CoordinatorMessage, Epoch, MAX_OPEN_REQUESTS_PER_PHONE, PhoneId, PhoneMessage, PhoneStatus, Progress,
-    RefusalReason, RequestId, Timestamp, VenueParameters, fits_phone_size_limit,
+    CellId, ContentId, CoordinatorMessage, Epoch, MAX_OPEN_REQUESTS_PER_PHONE, PhoneId, PhoneMessage, PhoneStatus,
+    Progress, RefusalReason, RequestId, Timestamp, VenueParameters, fits_phone_size_limit,
 };
 
 use crate::admission::{Admission, Occasion, Overloaded};
@@ -25,6 +25,7 @@ use crate::matcher::Matcher;
 use crate::prober::Prober;
 use crate::request::{Allowances, Request, RequestSlot, Stage};
 use crate::schedule::OriginLoad;
+use crate::shedding::Shedder;
 use crate::silent_requests::MAX_BRIEF_SUSPENSION;
 use crate::weights::PACING_BACKLOG_SHARE;
 use crate::{Activation, PlacementView, PlannerOutput, PlannerStatistics, Refusal, RequestSpec, Tuning};
@@ -58,6 +59,7 @@ pub struct Planner {
     issuer: GrantIssuer,
     inherited_pieces: InheritedPieces,
     admission: Admission,
+    shedder: Shedder,
     /// The airtime of the plain schedule at the last round, as a share of the venue's deadline.
     backlog_share: f64,
     next_round_at: Timestamp,
@@ -99,6 +101,7 @@ impl Planner {
             issuer: GrantIssuer::new(random.u64(..1 << 55)),
             inherited_pieces: InheritedPieces::default(),
             admission: Admission::new(cell, now),
+            shedder: Shedder::default(),
             backlog_share: 0.0,
             next_round_at: now,
             estimated_at: now,
@@ -183,9 +186,23 @@ impl Planner {
         self.cell.search_effort = effort.clamp(0.0, 1.0);
     }
 
-    /// Sets the share of the originals, from 0 to 1, that an overloaded replica refuses. The costliest go first.
-    pub fn set_load_shedding(&mut self, share: f64) {
-        self.admission.pricing.shed_share = share.clamp(0.0, 1.0);
+    /// Returns whether an original of `piece_count` pieces is among the `shed_share`, from 0 to 1, that an overloaded
+    /// replica turns down instead of calling [`Self::admit_request`]. Call it once for each new request.
+    pub fn shed_original(
+        &mut self,
+        now: Timestamp,
+        view: &dyn PlacementView,
+        (content, piece_count): (ContentId, u32),
+        is_retry: bool,
+        shed_share: f64,
+    ) -> bool {
+        let is_delivering = self.cell.clips.iter().any(|(_, clip)| clip.content == content);
+        let is_shed =
+            self.shedder.should_shed(piece_count, view.get_forecast_share(content), is_delivering, shed_share);
+        if is_shed && !is_retry {
+            self.admission.pricing.count_shed_arrival(now, view.get_arrival_history());
+        }
+        is_shed
     }
 
     /// Lets rounds be planned up to `lookahead` early. Senders must then hold orders for [`Self::get_order_delay`].

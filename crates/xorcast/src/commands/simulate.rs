@@ -12,13 +12,20 @@ pub struct Arguments {
     /// Log this phone's messages to standard error; repeatable.
     #[arg(long = "trace-phone", value_name = "PHONE_ID", allow_negative_numbers = true)]
     traced_phones: Vec<ParsedPhoneId>,
+    /// Charge planning its typical CPU time, with this many cores for each cell [default: planning takes no time].
+    #[arg(long, value_name = "CORES")]
+    planner_cores: Option<f64>,
 }
 
-pub fn run(Arguments { replay, traced_phones }: Arguments) -> anyhow::Result<()> {
+pub fn run(Arguments { replay, traced_phones, planner_cores }: Arguments) -> anyhow::Result<()> {
+    if let Some(cores) = planner_cores.filter(|cores| !(0.001..=1.0).contains(cores)) {
+        anyhow::bail!("--planner-cores is {cores}; expected a number from 0.001 to 1");
+    }
     let options = SimulationOptions {
         scheme: replay.scheme,
         is_tracing_frames: replay.trace_frames,
         traced_phones: traced_phones.into_iter().map(|ParsedPhoneId(id)| id).collect(),
+        planner_cores,
     };
     let workload = replay.load_workload()?;
     if let Some(&id) = options.traced_phones.iter().find(|&&id| workload.phones.iter().all(|phone| phone.id != id)) {
