@@ -6,9 +6,8 @@ use xorcast_coding::{Coder, hash_bytes};
 use xorcast_proto::{Geometry, Manifest, PieceIndex, count_code_pieces};
 
 use crate::PhoneConfig;
+use crate::rate_sample::RateSample;
 
-/// A smaller codeword decodes faster per byte, so its jobs are no samples.
-pub(crate) const MIN_SAMPLE_SOURCE_PIECES: u32 = 512;
 /// The weight of a sample falls by this factor with each later one of its kind.
 const DECAY_FACTOR: f64 = 0.8;
 /// The rate changes only when the average differs from it by more than this fraction, because each change is sent to
@@ -44,14 +43,6 @@ pub fn measure_decode_rate(geometry: Geometry, mut get_cpu_time: impl FnMut() ->
     };
     let duration = time_decoding().min(time_decoding());
     ((manifest.size_bytes as f64 / 1e6 / (STORAGE_COST_FACTOR * duration.as_secs_f64())) as u32).max(1)
-}
-
-/// What the duration of a job measures, with the bytes that the job has processed.
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum RateSample {
-    Decoding(u64),
-    /// The check of the whole file's hash.
-    Hashing(u64),
 }
 
 pub(crate) struct DecodeRate {

@@ -15,11 +15,12 @@ use xorcast_proto::{
 
 use crate::audit::Auditor;
 use crate::codeword::Codeword;
-use crate::job::{DownloadId, SegmentTask, Task};
+use crate::job::{DownloadId, Task};
 use crate::lost_clip::LossDetector;
 use crate::playback_clock::PlaybackClock;
 use crate::seek::SeekState;
 use crate::segment_download::SegmentDownload;
+use crate::segment_task::SegmentTask;
 use crate::symbol_check::SymbolCheck;
 use crate::symbol_store::{Entry, Source, SymbolStore, Validity};
 use crate::{Buffer, Storage};

@@ -11,9 +11,9 @@ use xorcast_proto::{
 
 use crate::codeword::Codeword;
 use crate::correction::Correction;
-use crate::decode_rate::{MIN_SAMPLE_SOURCE_PIECES, RateSample};
 use crate::offered_clip::RecoveryPieces;
-use crate::seek::Block;
+use crate::rate_sample::{MIN_SAMPLE_SOURCE_PIECES, RateSample};
+use crate::segment_task::{Block, SegmentTask};
 use crate::storage::DOWNLOAD_BUFFER_COUNT;
 use crate::symbol_store::{Entry, LogReadError, Selection, Source, SymbolLog};
 use crate::withholding::Conflicts;
@@ -44,25 +44,6 @@ pub(crate) enum Task {
     },
     /// Encodes the given number of pieces of each codeword.
     EncodeRecoveryPieces(Vec<(Arc<Codeword>, u32)>),
-}
-
-pub(crate) enum SegmentTask {
-    /// Verifies the version's cached `pieces` and copies them to consecutive positions of the log.
-    LoadCache {
-        first_position: usize,
-        pieces: Vec<PieceIndex>,
-    },
-    /// Verifies stripes that an earlier download has written.
-    VerifyStripes(Vec<StripeIndex>),
-    /// Decodes and verifies stripes, up to the first one that does not match its hash.
-    Decode(Vec<Selection>),
-    Correct(Correction),
-    /// Copies each block that matches its hash to the clip.
-    VerifyBlocks(Vec<Block>),
-    HashSymbols {
-        selections: Arc<[Selection]>,
-        key: SymbolHashKey,
-    },
 }
 
 #[derive(Debug)]

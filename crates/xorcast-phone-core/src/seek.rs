@@ -13,9 +13,9 @@ use rustc_hash::FxHashMap;
 use xorcast_coding::{get_block_bytes, get_stripe_range, verify_block_hashes};
 use xorcast_proto::{FetchQuery, Hash, Manifest, PieceIndex, PieceMap, StripeIndex, Timestamp};
 
-use crate::job::SegmentTask;
 use crate::playheads::{Playheads, Timeline};
 use crate::segment_download::SegmentDownload;
+use crate::segment_task::{Block, SegmentTask};
 use crate::symbol_store::Selection;
 
 /// A stripe that plays for at most this long is completed as a whole, which costs only its deficit.
@@ -25,16 +25,6 @@ const MAX_BLOCK_MISMATCHES: u8 = 3;
 
 /// A segment's index, and one of its stripes.
 pub(crate) type StripeKey = (usize, StripeIndex);
-
-/// A block whose source symbols are all present.
-#[derive(Debug)]
-pub(crate) struct Block {
-    /// Its bytes within the stripe.
-    pub range: Range<usize>,
-    pub hash: Hash,
-    /// Its symbols, in the order of their pieces.
-    pub selection: Selection,
-}
 
 /// The due bytes of one stripe, extended to whole blocks.
 struct DueStripe {

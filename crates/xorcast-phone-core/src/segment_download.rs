@@ -14,7 +14,7 @@ use xorcast_proto::{PhoneId, PieceIndex, PieceSet, StripeIndex, Timestamp, count
 
 use crate::audit::{AuditState, Auditor};
 use crate::codeword::Codeword;
-use crate::job::SegmentTask;
+use crate::segment_task::SegmentTask;
 use crate::surplus_repair::SurplusRepair;
 use crate::symbol_check::SymbolCheck;
 use crate::symbol_store::{Selection, Source, SymbolStore, Validity, find_span};

@@ -9,7 +9,7 @@ use xorcast_proto::{
     FetchQuery, Manifest, PhoneId, PieceIndex, StripeIndex, SymbolHash, SymbolHashKey, Timestamp, to_bytes_per_second,
 };
 
-use crate::job::SegmentTask;
+use crate::segment_task::SegmentTask;
 use crate::symbol_store::{Entry, Selection, SymbolStore, Validity, find_span};
 
 /// While a check has waited for the origin's hashes for longer than this, the download repairs with surplus symbols.

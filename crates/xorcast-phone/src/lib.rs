@@ -18,6 +18,7 @@
 mod buffer;
 pub mod cache;
 mod catalog;
+mod confirmation;
 pub mod console;
 mod data_file;
 mod driver;

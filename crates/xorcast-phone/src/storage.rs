@@ -3,7 +3,7 @@
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, OnceLock};
 
 use tokio::sync::{Notify, watch};
 use xorcast_phone_core::{Buffer, PieceRead, Storage};
@@ -13,7 +13,6 @@ use crate::buffer::{create_unreserved_buffer, forbid_references, lacks_buffer_sp
 use crate::cache::{PieceCache, clear_index};
 use crate::create_buffer;
 use crate::files::{RecordFormat, open_data_file};
-use crate::gateway::Gateway;
 use crate::settings::{Settings, SettingsFile};
 
 /// Names the cluster whose content IDs the cache and the listing have. Releases before 0.4.0 did not write it.
@@ -31,8 +30,8 @@ pub(crate) struct DiskStorage {
     pub deletion_found: Notify,
     /// Changes when the directory has been created again, so that every file must be written again.
     pub recreations: watch::Sender<()>,
-    /// Its pins hold buffers.
-    pub gateway: OnceLock<Weak<Gateway>>,
+    /// Makes the gateway, whose pins hold buffers, release one clip. Returns whether it had one.
+    pub clip_releaser: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
     directory: PathBuf,
     cluster_id: String,
 }
@@ -48,9 +47,9 @@ impl DiskStorage {
             open_data_file(&directory.join(LISTING_FILE))?.set_len(0)?;
         }
         let (cache, directory) = (PieceCache::open(directory, piece_bytes)?, directory.to_owned());
-        let (scrub_due, deletion_found, recreations, gateway) = Default::default();
+        let (scrub_due, deletion_found, recreations, clip_releaser) = Default::default();
         let storage =
-            Self { cache, settings_file, scrub_due, deletion_found, recreations, gateway, directory, cluster_id };
+            Self { cache, settings_file, scrub_due, deletion_found, recreations, clip_releaser, directory, cluster_id };
         if stored_id.as_ref() != Some(&storage.cluster_id) {
             storage.save_cluster_id();
         }
@@ -117,6 +116,6 @@ impl Storage for DiskStorage {
     }
 
     fn release_clip(&self) -> bool {
-        self.gateway.get().and_then(Weak::upgrade).is_some_and(|gateway| gateway.release_retained_clip())
+        self.clip_releaser.get().is_some_and(|release_clip| release_clip())
     }
 }

@@ -14,6 +14,7 @@ mod pieces;
 mod plays;
 mod prefetch;
 mod progress;
+mod progress_state;
 mod receive;
 mod repairs;
 mod reports;

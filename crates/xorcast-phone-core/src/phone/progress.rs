@@ -6,6 +6,7 @@ use xorcast_proto::timing::{MAX_PROGRESS_INTERVAL, MIN_SUSPENSION, PROGRESS_INTE
 use xorcast_proto::{ContentId, PhoneMessage, Progress, ProgressPace, RequestSerial, SegmentProgress, Timestamp};
 
 use super::frame_counter::FrameCounter;
+use super::progress_state::{RESCHEDULING_TIMEOUT, RoundTripProbe};
 use super::{AcceptedRequest, Phone};
 use crate::Output;
 use crate::fetcher::Fetch;
@@ -17,45 +18,6 @@ const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(1);
 const SLOW_REPORT_MARGIN: Duration = Duration::from_millis(1300);
 /// A report that is later than this has been delayed by a stall, and not by the jitter of a timer.
 const MIN_STALL: Duration = Duration::from_millis(100);
-/// After a suspension, the final fetch waits this long for the planner to reschedule the request.
-const RESCHEDULING_TIMEOUT: Duration = Duration::from_millis(1500);
-
-/// An acknowledgement names no report, so only that of a request's first report measures the round trip.
-#[derive(Clone, Copy)]
-enum RoundTripProbe {
-    Unsent,
-    SentAt(Timestamp),
-    Ended,
-}
-
-pub(super) struct ProgressState {
-    pub frames: FrameCounter,
-    /// Until then, a `Resume` reports a suspension.
-    pub suspension_reported_until: Timestamp,
-    pub next_report_at: Timestamp,
-    /// The sum of the delays of the reports that a stall has made late, less the postponements of the deadline.
-    pub stalled_time: Duration,
-    /// The time of the first periodic report since the last acknowledgement or `Resume`.
-    unacknowledged_since: Option<Timestamp>,
-    round_trip_probe: RoundTripProbe,
-    is_piece_set_requested: bool,
-    is_resume_due: bool,
-}
-
-impl ProgressState {
-    pub fn new(now: Timestamp, stalled_time: Duration) -> Self {
-        Self {
-            frames: FrameCounter::default(),
-            suspension_reported_until: if stalled_time.is_zero() { now } else { now + RESCHEDULING_TIMEOUT },
-            next_report_at: now + PROGRESS_INTERVAL,
-            stalled_time,
-            unacknowledged_since: None,
-            round_trip_probe: RoundTripProbe::Unsent,
-            is_piece_set_requested: false,
-            is_resume_due: false,
-        }
-    }
-}
 
 impl Phone {
     pub(super) fn handle_progress_ack(

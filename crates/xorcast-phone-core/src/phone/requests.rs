@@ -17,7 +17,7 @@ use xorcast_proto::{
 
 use super::Phone;
 use super::plays::PlayState;
-use super::progress::ProgressState;
+use super::progress_state::ProgressState;
 use crate::download::{CacheCheck, Download};
 use crate::playback_clock::PlaybackClock;
 use crate::segment_deadlines::SegmentDeadlines;

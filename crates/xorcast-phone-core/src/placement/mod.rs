@@ -209,26 +209,6 @@ impl Placement {
         }
     }
 
-    /// Returns whether `message` belongs to [`Self::handle_message`].
-    pub fn is_placement_message(message: &CoordinatorMessage) -> bool {
-        use CoordinatorMessage::{
-            AllocationChanged, Assignment, AssignmentChanged, ContentsRetired, EvictionPermitted, Fill,
-            PlacementRecorded, PlacementRejected, WithdrawalRecorded,
-        };
-        matches!(
-            message,
-            Assignment(_)
-                | AssignmentChanged { .. }
-                | ContentsRetired(_)
-                | Fill(_)
-                | AllocationChanged { .. }
-                | PlacementRecorded { .. }
-                | PlacementRejected { .. }
-                | WithdrawalRecorded { .. }
-                | EvictionPermitted { .. }
-        )
-    }
-
     /// States the role of the stored pieces, before the first poll.
     pub fn set_cached_role(&mut self, role: Option<Role>) {
         self.cached_role = role;

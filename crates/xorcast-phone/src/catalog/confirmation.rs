@@ -11,7 +11,8 @@ use xorcast_net::get_uptime;
 use xorcast_proto::{ListedClip, Timestamp};
 
 use super::Catalog;
-use super::synchronization::RESPONSE_TIMEOUT;
+use super::replicas::RESPONSE_TIMEOUT;
+use crate::confirmation::Confirmation;
 use crate::{OfflineRefusal, RefusalReason, RequestError};
 
 /// A connected phone renews its confirmation after the operator's limit divided by this.
@@ -25,15 +26,6 @@ const BOOT_TIME_TOLERANCE: Duration = Duration::from_secs(2);
 
 static BOOT_ID: LazyLock<Option<String>> =
     LazyLock::new(|| std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok());
-
-/// The last time at which the phone knew of every takedown and replacement. A version can have become outdated since.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Confirmation {
-    /// By the coordinator's clock.
-    pub confirmed_at_unix_s: u64,
-    /// The time from then until the decision, rounded up. It does not depend on the phone's clock.
-    pub age_s: u64,
-}
 
 /// A reading of the device's uptime.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -23,7 +23,6 @@ use xorcast_coding::Listing;
 use xorcast_net::get_timestamp;
 use xorcast_proto::{ListedClip, ListedFile, ListingRevision, ListingSummary, PieceMap, Rendition};
 
-pub use self::confirmation::Confirmation;
 use self::confirmation::ConfirmationRecord;
 use self::currency::Currency;
 pub use self::events::{CatalogEvent, CatalogEvents};
@@ -32,6 +31,7 @@ use self::posters::PosterRequests;
 use self::replicas::Replicas;
 use self::store::CatalogStore;
 pub use self::types::{CatalogClip, CatalogRendition, CatalogSubtitles, Poster, PosterError};
+pub use crate::confirmation::Confirmation;
 use crate::request::Registry;
 use crate::storage::DiskStorage;
 use crate::urls::{VersionKey, format_catalog_url, format_poster_url, format_subtitles_url};

@@ -12,8 +12,8 @@ use tokio::time::Instant;
 use xorcast_coding::hash_bytes;
 use xorcast_proto::{CatalogRequest, Hash, ListedPoster, MAX_POSTER_BYTES};
 
+use super::replicas::RESPONSE_TIMEOUT;
 use super::store::PosterLimits;
-use super::synchronization::RESPONSE_TIMEOUT;
 use super::{Catalog, Poster, PosterError, State};
 
 /// Posters share a connection with the planner's orders, which wait behind at most this many bytes.

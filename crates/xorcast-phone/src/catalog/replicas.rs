@@ -1,10 +1,14 @@
 //! The connected replicas, and the listing that each has announced.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tokio::sync::watch;
 use xorcast_net::MessageSender;
 use xorcast_proto::{CatalogRequest, ListingSummary, PhoneMessage, ReplicaIndex};
+
+/// After this long without a response, a request is repeated at another replica.
+pub(super) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
 
 struct Link {
     sender: MessageSender,

@@ -1,16 +1,11 @@
 //! Keeps the listing equal to the newest one that a replica has announced.
 
-use std::time::Duration;
-
 use xorcast_net::MessageSender;
 use xorcast_proto::{CatalogMessage, CatalogRequest, ListingDigest, ListingRevision, ListingSummary, ReplicaIndex};
 
 use super::currency::QUERY_INTERVAL;
-use super::replicas::Replicas;
+use super::replicas::{RESPONSE_TIMEOUT, Replicas};
 use super::{Catalog, State};
-
-/// After this long without a response, a request is repeated at another replica.
-pub(super) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Ends the subscriptions and the connections when the phone's tasks are dropped.
 struct StopGuard(Catalog);

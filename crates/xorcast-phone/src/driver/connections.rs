@@ -5,13 +5,13 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::MutexGuard;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use xorcast_config::Address;
 use xorcast_net::{Backoff, ConnectError, DatagramClient, MessageReader, ReceiveError, get_timestamp};
 use xorcast_origin_client::{FetchClient, FetchEvent};
-use xorcast_phone_core::OriginIndex;
-use xorcast_phone_core::placement::Placement;
+use xorcast_phone_core::{OriginIndex, RoutedMessage, SessionMessage, route_message};
 use xorcast_proto::timing::{HANDSHAKE_ROUND_TRIPS, STATUS_INTERVAL};
 use xorcast_proto::{ConfigUpdate, CoordinatorMessage, OriginRequest, ReplicaIndex};
 
@@ -247,27 +247,27 @@ impl super::Driver {
                     Err(error) => Err(error),
                 },
             };
-            match message {
-                Ok(CoordinatorMessage::Disconnect { reconnect_after }) => return Ok(reconnect_after),
-                Ok(CoordinatorMessage::Proof { range, digest }) => self.proofs.record_answer(&range, digest),
-                Ok(CoordinatorMessage::Rehearse(invitation)) => self.handle_invitation(replica, invitation),
-                Ok(CoordinatorMessage::EchoReply { id }) => tester.record_answer(id),
-                Ok(CoordinatorMessage::Catalog(message)) => self.catalog.handle_message(replica, *message),
-                Ok(CoordinatorMessage::DatagramKey(key)) => datagrams.set_key(&key),
-                Ok(CoordinatorMessage::ConfigChanged(update)) => self.apply_config_update(replica, *update),
-                Ok(message) if Placement::is_placement_message(&message) => {
-                    if self.update_delivery(|delivery, _, _| delivery.is_stale_fill_command(replica, &message)) {
-                        continue;
-                    }
+            let get_machine = || MutexGuard::map(self.delivery.lock(), |state| &mut state.machine);
+            match route_message(replica, message?, get_machine) {
+                RoutedMessage::Session(message) => match message {
+                    SessionMessage::Disconnect { reconnect_after } => return Ok(reconnect_after),
+                    SessionMessage::Proof { range, digest } => self.proofs.record_answer(&range, digest),
+                    SessionMessage::Rehearse(invitation) => self.handle_invitation(replica, invitation),
+                    SessionMessage::EchoReply { id } => tester.record_answer(id),
+                    SessionMessage::Catalog(message) => self.catalog.handle_message(replica, *message),
+                    SessionMessage::DatagramKey(key) => datagrams.set_key(&key),
+                    SessionMessage::ConfigChanged(update) => self.apply_config_update(replica, *update),
+                },
+                RoutedMessage::Placement(message) => {
                     self.update_placement(|placement, now| placement.handle_message(now, replica, message));
                 }
-                Ok(message) => {
+                RoutedMessage::Delivery(message) => {
                     if message.selects_transport() {
                         datagrams.close_path();
                     }
                     self.pass_message_to_delivery(replica, message);
                 }
-                Err(error) => return Err(error),
+                RoutedMessage::Stale => {}
             }
         }
     }

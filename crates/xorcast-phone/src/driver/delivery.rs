@@ -10,11 +10,10 @@ use tokio::task::JoinHandle;
 use xorcast_net::{Rejection, Token, TokenError, get_timestamp};
 use xorcast_phone_core::{Job, JobWorkspace, OriginIndex, Output, Phone as Delivery, RequestCall, RequestKind};
 use xorcast_proto::{FillReport, OriginRequest, PhoneMessage, ReplicaIndex, RequestSerial, Timestamp};
-use xorcast_radio::{RadioCommand, RadioSender};
+use xorcast_radio::{ConfirmationId, FrameBatch, RadioCommand, RadioSender};
 
 use super::Driver;
 use super::replica_sender::ReplicaSender;
-use super::transmissions::Transmissions;
 use crate::files::run_blocking;
 use crate::gateway::ClipSource;
 use crate::request::{RequestControl, RequestPublisher};
@@ -389,4 +388,16 @@ impl ClipSource for Arc<Driver> {
             save.await
         })
     }
+}
+
+#[derive(Default)]
+pub(super) struct Transmissions {
+    /// The frames that no check covers yet.
+    pub unchecked: Vec<(FrameBatch, Option<ConfirmationId>)>,
+    /// The frames that the running check covers.
+    pub(super) checking: Vec<(FrameBatch, Option<ConfirmationId>)>,
+    pub(super) is_check_overdue: bool,
+    /// The latest write of the upload count has failed.
+    pub(super) has_write_failed: bool,
+    pub paused_until: Option<Timestamp>,
 }

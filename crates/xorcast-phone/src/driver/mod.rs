@@ -118,7 +118,9 @@ impl Driver {
         let decode_mb_s =
             run_blocking(move || xorcast_phone_core::measure_decode_rate(geometry, get_thread_cpu_time)).await;
         let (gateway, listener) = Gateway::bind(options.gateway_port, geometry).map_err(StartError::Gateway)?;
-        storage.gateway.get_or_init(|| Arc::downgrade(&gateway));
+        let weak_gateway = Arc::downgrade(&gateway);
+        let release_clip = move || weak_gateway.upgrade().is_some_and(|gateway| gateway.release_retained_clip());
+        storage.clip_releaser.get_or_init(|| Box::new(release_clip));
 
         let config = PhoneConfig {
             phone,

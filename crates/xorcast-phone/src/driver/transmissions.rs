@@ -12,25 +12,13 @@ use xorcast_proto::timing::FRAME_LIFETIME;
 use xorcast_radio::{ConfirmationId, FrameBatch, RadioCommand};
 
 use super::Driver;
-use super::delivery::DeliveryState;
+use super::delivery::{DeliveryState, Transmissions};
 use crate::files::run_blocking;
 use crate::settings::Settings;
 use crate::wait_limit::STORAGE_TIMEOUT;
 
 /// Sharing pauses for a multiple of this, so that slow storage does not waste an order in every round.
 const PAUSE_INTERVAL: Duration = Duration::from_secs(1);
-
-#[derive(Default)]
-pub(super) struct Transmissions {
-    /// The frames that no check covers yet.
-    pub unchecked: Vec<(FrameBatch, Option<ConfirmationId>)>,
-    /// The frames that the running check covers.
-    checking: Vec<(FrameBatch, Option<ConfirmationId>)>,
-    is_check_overdue: bool,
-    /// The latest write of the upload count has failed.
-    has_write_failed: bool,
-    pub paused_until: Option<Timestamp>,
-}
 
 impl DeliveryState {
     /// Discards the frames that have not reached the radio, and subtracts them from the upload count.

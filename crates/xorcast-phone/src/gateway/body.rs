@@ -36,6 +36,17 @@ pub(super) struct VersionReader {
     pub _pin: Option<PinGuard>,
 }
 
+impl RouteContext {
+    pub fn open_pinned_reader(&self, pin: Pin) -> VersionReader {
+        let reader = self.open_reader(pin.version, pin.data.clone());
+        VersionReader { _pin: Some(self.pins.acquire_pin(pin)), ..reader }
+    }
+
+    pub fn open_reader(&self, version: ClipVersion, data: VersionData) -> VersionReader {
+        VersionReader { version, data, context: self.this.upgrade().expect("the caller has a reference"), _pin: None }
+    }
+}
+
 impl VersionReader {
     /// Requests for the same version share a URL. When the one being read fails or is cancelled, or is a play that has
     /// lost its booking, another takes over.

@@ -6,9 +6,8 @@ use std::time::Duration;
 use hyper::StatusCode;
 use hyper::http::request::Parts;
 
-use super::body::build_full_body;
 use super::pins::PinKind;
-use super::response::{HttpError, Response, VALID_HEADERS};
+use super::response::{HttpError, Response, build_empty_response};
 use super::source::RouteContext;
 use super::streams::OpenStreams;
 use super::versions::parse_version_path;
@@ -87,8 +86,4 @@ fn find_request(
     }
     let mut requests = context.registry.list_data(key).into_iter().filter_map(|(_, data)| get_open_request(data));
     requests.rfind(|request| parse_request_serial(path).is_none_or(|serial| serial == request.serial))
-}
-
-pub(super) fn build_empty_response() -> Response {
-    hyper::Response::builder().status(StatusCode::NO_CONTENT).body(build_full_body("")).expect(VALID_HEADERS)
 }

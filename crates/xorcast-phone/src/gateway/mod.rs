@@ -54,7 +54,7 @@ use self::response::{HttpError, Response};
 use self::router::Router;
 pub use self::source::ClipSource;
 use self::source::RouteContext;
-pub use self::status::SharingState;
+pub use self::source::SharingState;
 pub use self::streams::MAX_PAGE_STREAMS;
 use crate::request::VersionData;
 pub use crate::request::{Registry, RequestControl, RequestPublisher};

@@ -158,6 +158,10 @@ fn select_range(request: &Parts, size_bytes: u64, entity_tag: &str) -> Result<Op
     }
 }
 
+pub(super) fn build_empty_response() -> Response {
+    hyper::Response::builder().status(StatusCode::NO_CONTENT).body(build_full_body("")).expect(VALID_HEADERS)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

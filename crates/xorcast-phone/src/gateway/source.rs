@@ -8,10 +8,9 @@ use futures_util::future::BoxFuture;
 use hyper::Method;
 use hyper::http::request::Parts;
 use parking_lot::Mutex;
+use serde::Serialize;
 
-use super::body::VersionReader;
-use super::pins::{Pin, Pins};
-use super::status::SharingState;
+use super::pins::Pins;
 use crate::request::{Registry, RequestHandle, VersionData};
 use crate::{Catalog, ClipRequest, ClipVersion, RefusalReason, RequestError};
 
@@ -47,7 +46,7 @@ pub trait ClipSource: Send + Sync + 'static {
 
 /// What the routes of one gateway share.
 pub(super) struct RouteContext {
-    this: Weak<Self>,
+    pub this: Weak<Self>,
     pub source: Box<dyn ClipSource>,
     pub registry: Arc<Registry>,
     pub pins: Arc<Pins>,
@@ -106,13 +105,12 @@ impl RouteContext {
         requests.insert(clip_id.to_owned(), Arc::downgrade(&request));
         (request, false)
     }
+}
 
-    pub fn open_pinned_reader(&self, pin: Pin) -> VersionReader {
-        let reader = self.open_reader(pin.version, pin.data.clone());
-        VersionReader { _pin: Some(self.pins.acquire_pin(pin)), ..reader }
-    }
-
-    pub fn open_reader(&self, version: ClipVersion, data: VersionData) -> VersionReader {
-        VersionReader { version, data, context: self.this.upgrade().expect("the caller has a reference"), _pin: None }
-    }
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct SharingState {
+    pub has_consent: bool,
+    /// See [`crate::Status::is_sharing`].
+    pub is_sharing: bool,
+    pub uploaded_bytes: u64,
 }

@@ -6,15 +6,7 @@ use serde::Serialize;
 
 use super::body::build_full_body;
 use super::response::{HttpError, Response, VALID_HEADERS, start_response};
-use super::source::RouteContext;
-
-#[derive(Clone, Copy, Debug, Default, Serialize)]
-pub struct SharingState {
-    pub has_consent: bool,
-    /// See [`crate::Status::is_sharing`].
-    pub is_sharing: bool,
-    pub uploaded_bytes: u64,
-}
+use super::source::{RouteContext, SharingState};
 
 #[derive(Serialize)]
 struct StatusBody {

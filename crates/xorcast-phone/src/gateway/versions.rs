@@ -5,9 +5,8 @@ use hyper::{Method, StatusCode};
 use xorcast_proto::{MediaType, hls_archive};
 
 use super::body::VersionReader;
-use super::hints::build_empty_response;
 use super::pins::{Pin, PinKind};
-use super::response::{HttpError, Response, build_response_head};
+use super::response::{HttpError, Response, build_empty_response, build_response_head};
 use super::source::RouteContext;
 use super::{hls, transport_stream};
 use crate::ClipVersion;

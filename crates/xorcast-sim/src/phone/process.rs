@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use xorcast_control::Session;
 use xorcast_origin_core::{ConnectionId, verify_request};
-use xorcast_phone_core::placement::Placement;
-use xorcast_phone_core::{Job, Output, Phone, PhoneConfig, RequestEvent};
+use xorcast_phone_core::{Job, Output, Phone, PhoneConfig, RequestEvent, RoutedMessage, route_message};
 use xorcast_proto::timing::{DEFAULT_DECODE_MB_S, HANDSHAKE_ROUND_TRIPS, ORIGIN_IDLE_TIMEOUT};
 use xorcast_proto::{
     CoordinatorMessage, FetchAuthorization, FetchQuery, OriginRequest, PhoneMessage, Priority, ReplicaIndex, Timestamp,
@@ -146,19 +145,18 @@ impl PhoneNode {
         message: CoordinatorMessage,
         runtime: &mut Runtime,
     ) {
-        if !self.is_connected(replica) {
-            return;
-        }
-        if Placement::is_placement_message(&message) {
-            if self.process.as_ref().is_some_and(|process| process.phone.is_stale_fill_command(replica, &message)) {
-                return;
+        let Some(process) = self.process.as_ref().filter(|_| self.is_connected(replica)) else { return };
+        match route_message(replica, message, || &process.phone) {
+            RoutedMessage::Placement(message) => {
+                self.placement.machine.handle_message(now, replica, message);
+                self.poll_placement(now, runtime);
             }
-            self.placement.machine.handle_message(now, replica, message);
-            return self.poll_placement(now, runtime);
+            RoutedMessage::Delivery(message) => self.call_phone(now, runtime, |phone, outputs| {
+                phone.handle_coordinator_message(now, replica, message, outputs)
+            }),
+            // The simulator has no listing, proofs, rehearsals, datagrams or changes of the configuration.
+            RoutedMessage::Session(_) | RoutedMessage::Stale => {}
         }
-        self.call_phone(now, runtime, |phone, outputs| {
-            phone.handle_coordinator_message(now, replica, message, outputs)
-        });
     }
 
     pub(super) fn handle_process_input(
