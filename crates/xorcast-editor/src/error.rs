@@ -45,7 +45,7 @@ pub enum EditorError {
     LaterReplacement(String),
     #[error("{} has no rows below its header", .0.display())]
     EmptyTable(PathBuf),
-    #[error("{} has none of the columns {}", .0.display(), crate::table::VALUE_COLUMNS.join(", "))]
+    #[error("{} has none of the columns {}", .0.display(), crate::columns::VALUE_COLUMNS.join(", "))]
     NoValueColumn(PathBuf),
     #[error("the catalog would have {0} clips; the limit is {MAX_CLIP_COUNT}")]
     CatalogFull(usize),

@@ -8,21 +8,10 @@ use xorcast_csv::{CsvError, CsvReader, Row, unescape_text};
 use xorcast_proto::{CellId, validate_title, validate_weight};
 
 use crate::catalog_index::CatalogIndex;
+use crate::columns::VALUE_COLUMNS;
 use crate::draft::parse_duration;
 use crate::{Draft, EditorError, SubtitleFile, TimeZone, parse_clip_time, parse_clock_duration};
 
-pub(crate) const VALUE_COLUMNS: &[&str] = &[
-    "forecast_weight",
-    "title",
-    "poster",
-    "low_rendition",
-    "duration_s",
-    "allow_shorter",
-    "subtitles",
-    "metadata",
-    "available_from",
-    "expires_at",
-];
 /// Other systems' names for the times. A clip whose time was ignored would be shown without the rights.
 const WRONG_COLUMN_NAMES: &[(&str, &str)] = &[
     ("publish_at", "available_from"),

@@ -8,6 +8,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use xorcast_api::Problem;
 use xorcast_control::WriteConditions;
+use xorcast_diagnostics::describe_unconfirmed_restore;
 use xorcast_net::{Claims, Scope, TokenError, authenticate_request_at, get_timestamp};
 use xorcast_proto::Timestamp;
 
@@ -16,7 +17,6 @@ use super::body::receive_body;
 use super::error::HttpError;
 use super::handler::wait_for_commit;
 use crate::context::Context;
-use crate::problems::describe_unconfirmed_restore;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Permission {

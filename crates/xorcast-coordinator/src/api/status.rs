@@ -8,6 +8,7 @@ use axum::http::HeaderMap;
 use futures_util::FutureExt;
 use xorcast_api::{OriginPolicy, Phase, PhonePlacement, PlacementProgress, ReplicaStatus, Status};
 use xorcast_control::CommandError;
+use xorcast_diagnostics::{describe_version, list_origin_problems};
 use xorcast_net::{get_timestamp, has_same_protocol};
 use xorcast_origin_core::{ShareRequest, ShareVote};
 use xorcast_proto::PhoneId;
@@ -18,7 +19,7 @@ use super::handler::{ContextState, JsonResult, query_state, wait_for_commit};
 use crate::attendance::{commit_connected_phones, wait_for_attendance};
 use crate::context::Context;
 use crate::origin_tokens::list_token_problems;
-use crate::problems::{describe_version, list_origin_versions, list_server_problems};
+use crate::problems::{list_origin_versions, list_server_problems};
 
 pub async fn check_readiness(State(context): ContextState) -> Result<&'static str, HttpError> {
     require_ready(&context)?;
@@ -49,7 +50,7 @@ pub fn build_status(context: &Context) -> Status {
     let server_version = describe_version(&context.build_node_report());
     let state = context.venue.read_state();
     if view.is_ready {
-        problems.extend(super::origins::list_origin_problems(&state));
+        problems.extend(list_origin_problems(&state));
     }
     let abandoned_waits = state.sum_abandoned_waits();
     let [median_wait_s, tail_wait_s] =

@@ -6,16 +6,15 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use axum::extract::FromRequestParts;
-use axum::http::request::Parts;
-use axum::http::{StatusCode, header};
+use axum::http::StatusCode;
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use xorcast_api::{ApiClient, Clip, ClipDetails, ClipTime, ClipUpdate, Phase};
+use xorcast_api::{ApiClient, ClipDetails, ClipUpdate, Phase};
 use xorcast_config::ClusterConfig;
-use xorcast_net::{Scope, Token, TokenError};
 
+use super::caller::{Caller, ConfigSource};
+use super::clip_row::ClipRow;
 use super::error::EditingError;
 use super::upload::{check_upload, forward_upload};
 use crate::{Editor, EditorError};
@@ -23,7 +22,6 @@ use crate::{Editor, EditorError};
 /// Where the routes are mounted, below the page's path.
 pub const EDITING_PATH: &str = "/api";
 
-type ConfigSource = Arc<dyn Fn() -> Arc<ClusterConfig> + Send + Sync>;
 /// The response to a write has its warnings.
 type WriteResult = Result<Json<Vec<String>>, EditingError>;
 
@@ -37,51 +35,6 @@ pub fn build_editing_router<S>(get_config: impl Fn() -> Arc<ClusterConfig> + Sen
         .route("/upload-check", post(check_upload))
         .route("/publications/{clip_id}", put(forward_upload))
         .with_state(Arc::new(get_config) as ConfigSource)
-}
-
-/// A request's token, which has at least the editor's scope if it is valid. The cluster verifies it.
-pub(super) struct Caller {
-    pub(super) api: ApiClient,
-    pub(super) config: Arc<ClusterConfig>,
-    pub(super) token: Token,
-    is_operator: bool,
-}
-
-impl FromRequestParts<ConfigSource> for Caller {
-    type Rejection = EditingError;
-
-    async fn from_request_parts(request: &mut Parts, get_config: &ConfigSource) -> Result<Self, EditingError> {
-        let reject_token = |error: TokenError| EditingError::new(StatusCode::UNAUTHORIZED, error);
-        let header = request.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
-        let token = header.and_then(|text| text.strip_prefix("Bearer ")).ok_or(TokenError::Missing);
-        let token = Token::from(token.map_err(reject_token)?);
-        let claims = token.read_unverified_claims().map_err(reject_token)?;
-        claims.require_scope(Scope::Editor).map_err(|error| EditingError::new(StatusCode::FORBIDDEN, error))?;
-        let config = get_config();
-        let api = ApiClient::for_cluster(&config, &token);
-        let api = api.map_err(|error| EditingError::new(StatusCode::INTERNAL_SERVER_ERROR, error))?;
-        Ok(Self { api, config, token, is_operator: claims.require_scope(Scope::Operator).is_ok() })
-    }
-}
-
-#[derive(Serialize)]
-pub(super) struct ClipRow {
-    clip_id: String,
-    title: Option<String>,
-    version: u32,
-    size_bytes: u64,
-    duration_s: Option<f64>,
-    is_embargoed: bool,
-    available_from: Option<ClipTime>,
-    expires_at: Option<ClipTime>,
-}
-
-impl From<Clip> for ClipRow {
-    fn from(clip: Clip) -> Self {
-        let Clip { clip_id, title, version, size_bytes, duration_s, is_embargoed, available_from, expires_at, .. } =
-            clip;
-        Self { clip_id, title, version, size_bytes, duration_s, is_embargoed, available_from, expires_at }
-    }
 }
 
 #[derive(Serialize)]

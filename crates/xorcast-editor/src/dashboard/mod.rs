@@ -1,5 +1,7 @@
 //! The servers behind the dashboard's pages: the editing routes, and the proxy of `xorcast dashboard`.
 
+mod caller;
+mod clip_row;
 mod editing;
 mod error;
 mod proxy;
@@ -8,7 +10,7 @@ mod upload;
 use axum::http::{HeaderName, header};
 
 pub use self::editing::{EDITING_PATH, build_editing_router};
-pub use self::proxy::{DashboardProxy, create_alert};
+pub use self::proxy::DashboardProxy;
 
 /// Keeps a page out of caches and of other sites' frames, and its URL out of `Referer` headers.
 pub fn build_page_headers() -> [(HeaderName, &'static str); 4] {

@@ -15,9 +15,10 @@ use axum::routing::get;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use xorcast_api::{ApiClient, Problem, merge_problems};
+use xorcast_api::{ApiClient, merge_problems};
 use xorcast_config::ClusterConfig;
-use xorcast_dashboard::{Alert, Severity, render_message_page};
+use xorcast_dashboard::render_message_page;
+use xorcast_diagnostics::create_alert;
 use xorcast_net::{HttpListener, generate_random_bytes, serve_http};
 
 use super::{EDITING_PATH, build_editing_router, build_page_headers};
@@ -59,10 +60,6 @@ impl DashboardProxy {
     pub fn get_url(&self) -> &str {
         &self.url
     }
-}
-
-pub fn create_alert(Problem { summary, remedy }: &Problem) -> Alert {
-    Alert::new(Severity::Critical, summary, format!("{remedy}."))
 }
 
 async fn forward_page(

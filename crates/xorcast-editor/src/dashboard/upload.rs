@@ -14,7 +14,8 @@ use xorcast_config::{Address, ServerRole};
 use xorcast_net::build_https_client;
 use xorcast_proto::{validate_clip_id, validate_title};
 
-use super::editing::{Caller, ClipRow};
+use super::caller::Caller;
+use super::clip_row::ClipRow;
 use super::error::EditingError;
 
 const CHECK_TIMEOUT: Duration = Duration::from_secs(15);

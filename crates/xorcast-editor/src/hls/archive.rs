@@ -11,11 +11,12 @@ use xorcast_proto::hls_archive::{ArchivedFile, ENTRY_NAME, encode_header};
 use xorcast_proto::{Geometry, MediaType, Playback};
 use xorcast_validation::PossibleTruncation;
 
+use super::error::HlsError;
 use super::integrity::{
     MeasuredSegment, check_block_alignment, check_ciphertext, check_container, list_short_segments,
 };
 use super::media_playlist::{Encryption, MediaPlaylist, Resource};
-use super::playlist::{HlsError, Playlist, PlaylistFile, resolve_uri};
+use super::playlist::{Playlist, PlaylistFile, resolve_uri};
 use crate::content::{Concatenation, Part};
 use crate::source_file::SourceFile;
 

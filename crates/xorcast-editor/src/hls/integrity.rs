@@ -12,7 +12,7 @@ use aes::cipher::{BlockCipherDecrypt, KeyInit};
 use xorcast_media::{SegmentRole, SegmentSummary, check_segment, summarize_segment};
 use xorcast_proto::MediaType;
 
-use super::playlist::HlsError;
+use super::error::HlsError;
 
 const AES_BLOCK_BYTES: usize = 16;
 /// An EXTINF tag can be rounded to whole seconds.

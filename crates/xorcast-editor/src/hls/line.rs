@@ -1,6 +1,10 @@
 //! One line of a playlist (RFC 8216, section 4.1). It keeps its bytes, so a playlist is never serialized again.
 
 use std::borrow::Cow;
+use std::io::Read;
+use std::path::Path;
+
+use super::error::HlsError;
 
 #[derive(Clone, Debug)]
 pub(super) struct Line {
@@ -47,4 +51,27 @@ impl Line {
     pub(super) fn has_open_quote(&self) -> bool {
         self.bytes.iter().filter(|&&byte| byte == b'"').count() % 2 == 1
     }
+}
+
+pub(super) struct LineError {
+    line_number: usize,
+    cause: &'static str,
+}
+
+impl LineError {
+    pub(super) fn new(line: &Line, cause: &'static str) -> Self {
+        Self { line_number: line.number, cause }
+    }
+
+    pub(super) fn report_missing_uri(line: &Line) -> Self {
+        Self::new(line, "expected a URI after this tag")
+    }
+
+    pub(super) fn add_path(self, path: &Path) -> HlsError {
+        HlsError::InvalidLine { path: path.to_owned(), line_number: self.line_number, cause: self.cause }
+    }
+}
+
+pub(super) fn has_scheme(uri: &str) -> bool {
+    uri.split_once(':').is_some_and(|(scheme, _)| scheme.chars().all(|character| character.is_ascii_alphabetic()))
 }

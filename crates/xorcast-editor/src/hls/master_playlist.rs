@@ -1,7 +1,6 @@
 //! The variants and alternative renditions of a master playlist.
 
-use super::line::Line;
-use super::playlist::{LineError, has_scheme};
+use super::line::{Line, LineError, has_scheme};
 
 /// The tags that name a playlist of key frames or thumbnails.
 const PREVIEW_TAGS: [&str; 2] = ["EXT-X-I-FRAME-STREAM-INF", "EXT-X-IMAGE-STREAM-INF"];

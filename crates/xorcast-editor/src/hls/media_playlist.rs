@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use super::line::Line;
-use super::playlist::{LineError, has_scheme};
+use super::line::{Line, LineError, has_scheme};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct MediaPlaylist {

@@ -1,6 +1,7 @@
 //! An HLS video, with MPEG-TS or CMAF segments, as one clip (journal/one-video-one-clip.md).
 
 mod archive;
+mod error;
 mod integrity;
 mod line;
 mod master_playlist;
@@ -9,6 +10,6 @@ mod playlist;
 mod variants;
 
 pub(crate) use archive::build_archive;
-pub use playlist::HlsError;
+pub use error::HlsError;
 pub(crate) use playlist::{PlaylistFile, resolve_uri};
 pub(crate) use variants::list_variants;

@@ -1,74 +1,18 @@
 //! Reads a playlist, and resolves the URIs in it. Tags that name no file are not interpreted, and stay as they are.
 
 use std::io::Read;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use percent_encoding::percent_decode_str;
-use xorcast_media::MediaError;
-use xorcast_proto::hls_archive::ENTRY_NAME;
 
-use super::line::Line;
+use super::error::{HlsError, MAX_PLAYLIST_BYTES};
+use super::line::{Line, LineError, has_scheme};
 use super::master_playlist::MasterPlaylist;
 use super::media_playlist::MediaPlaylist;
 use crate::source_file::SourceFile;
 
-/// A day of segments of 1 s needs 4 MB.
-const MAX_PLAYLIST_BYTES: u64 = 16 << 20;
 /// The tags whose attributes decide which files a video has.
 const ATTRIBUTE_TAGS: [&str; 4] = ["EXT-X-KEY", "EXT-X-MAP", "EXT-X-MEDIA", "EXT-X-STREAM-INF"];
-
-#[derive(Debug, thiserror::Error)]
-pub enum HlsError {
-    #[error("cannot read {}: {cause}", path.display())]
-    Read { path: PathBuf, cause: std::io::Error },
-    #[error("{} is not a valid HLS playlist of up to {MAX_PLAYLIST_BYTES} bytes", .0.display())]
-    InvalidPlaylist(PathBuf),
-    #[error("line {line_number} of {} is truncated or invalid: {cause}", path.display())]
-    InvalidLine { path: PathBuf, line_number: usize, cause: &'static str },
-    #[error("{} is truncated or unfinished: its type is VOD, but it has no EXT-X-ENDLIST tag", .0.display())]
-    MissingEndTag(PathBuf),
-    #[error("cannot read {}: {cause}", path.display())]
-    Damaged { path: PathBuf, cause: MediaError },
-    #[error("{} is truncated or damaged, or {} is not its key", path.display(), key_path.display())]
-    Ciphertext { path: PathBuf, key_path: PathBuf },
-    #[error("{} is truncated or damaged: AES-128 yields a multiple of 16 bytes", .0.display())]
-    PartialBlock(PathBuf),
-    #[error("{} is truncated or damaged: an AES-128 key has 16 bytes", .0.display())]
-    ShortKey(PathBuf),
-    #[error("{} lists no segments with a duration", .0.display())]
-    NoSegments(PathBuf),
-    #[error("the URI {0:?} is not a relative path within the playlist's directory")]
-    ExternalUri(String),
-    #[error("{} has {size_bytes} bytes, but its playlist needs {needed_bytes}", path.display())]
-    ShortFile { path: PathBuf, size_bytes: u64, needed_bytes: u64 },
-    #[error("only the main playlist can have the name {ENTRY_NAME}")]
-    ReservedName,
-}
-
-impl HlsError {
-    pub(super) fn for_path(path: &Path) -> impl Fn(std::io::Error) -> Self {
-        move |cause| Self::Read { path: path.to_owned(), cause }
-    }
-}
-
-pub(super) struct LineError {
-    line_number: usize,
-    cause: &'static str,
-}
-
-impl LineError {
-    pub(super) fn new(line: &Line, cause: &'static str) -> Self {
-        Self { line_number: line.number, cause }
-    }
-
-    pub(super) fn report_missing_uri(line: &Line) -> Self {
-        Self::new(line, "expected a URI after this tag")
-    }
-
-    pub(super) fn add_path(self, path: &Path) -> HlsError {
-        HlsError::InvalidLine { path: path.to_owned(), line_number: self.line_number, cause: self.cause }
-    }
-}
 
 #[derive(Clone)]
 pub(super) enum Playlist {
@@ -123,10 +67,6 @@ impl PlaylistFile {
                 .collect(),
         }
     }
-}
-
-pub(super) fn has_scheme(uri: &str) -> bool {
-    uri.split_once(':').is_some_and(|(scheme, _)| scheme.chars().all(|character| character.is_ascii_alphabetic()))
 }
 
 /// Returns the path that a player requests for `uri` in the playlist at `base`. Both paths are relative to one root,

@@ -2,8 +2,10 @@
 
 use std::path::Path;
 
+use super::error::HlsError;
+use super::line::LineError;
 use super::master_playlist::Variant;
-use super::playlist::{HlsError, LineError, Playlist, PlaylistFile};
+use super::playlist::{Playlist, PlaylistFile};
 
 const AUDIO_CODEC_PREFIXES: [&str; 7] = ["mp4a", "ac-3", "ec-3", "ac-4", "opus", "flac", "alac"];
 

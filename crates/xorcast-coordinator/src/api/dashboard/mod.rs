@@ -1,11 +1,6 @@
 //! The live dashboard. It needs no majority, so it also shows an outage.
 
-mod alerts;
-mod cell_faults;
-mod matches;
 mod sampler;
-mod service_alerts;
-mod view;
 
 use std::sync::Arc;
 
@@ -18,22 +13,20 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::Deserialize;
 use xorcast_api::{DASHBOARD_PATH, Phase};
 use xorcast_dashboard::{VenueView, format_count, render_editor_page, render_matches_page};
+use xorcast_diagnostics::{
+    ReplicaStatistics, describe_cells, describe_clips, describe_match, describe_origins, describe_placement,
+    describe_readiness, describe_replicas, find_abandonment_alert, find_readiness_alert, find_refusal_alert,
+    list_alerts,
+};
 use xorcast_editor::{build_editing_router, build_page_headers};
 
-use self::alerts::list_alerts;
-use self::matches::describe_match;
 use self::sampler::collect_own_statistics;
 pub use self::sampler::{STATISTICS_PATH, sample_cluster};
-use self::service_alerts::{find_abandonment_alert, find_readiness_alert, find_refusal_alert};
-use self::view::{
-    describe_cells, describe_clips, describe_origins, describe_placement, describe_readiness, describe_replicas,
-};
 use super::access::authenticate_token;
 use super::error::HttpError;
 use super::handler::ContextState;
 use super::status::{build_status, get_cached_progress, get_cached_readiness};
 use crate::context::Context;
-use crate::monitor::ReplicaStatistics;
 
 /// Lets a browser present a token as the password of HTTP Basic authentication. It applies to the dashboard only,
 /// because a browser also attaches such credentials to requests that other sites cause.

@@ -10,11 +10,11 @@ use tokio::time::MissedTickBehavior;
 use xorcast_config::{Address, ServerRole};
 use xorcast_control::CellStatistics;
 use xorcast_dashboard::{PhoneCounts, RequestCounts};
+use xorcast_diagnostics::{OriginStatistics, PlannerSample, ReplicaStatistics};
 use xorcast_net::{Claims, Scope, Token, build_https_client};
 
 use crate::api::status::build_status;
 use crate::context::Context;
-use crate::monitor::{OriginStatistics, PlannerSample, ReplicaStatistics};
 
 pub const STATISTICS_PATH: &str = "/v1/replica-statistics";
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);

@@ -3,7 +3,7 @@
 use xorcast_api::{Phase, Status};
 use xorcast_control::RadioState;
 
-use crate::monitor::PlannerSample;
+use crate::observations::PlannerSample;
 
 /// A radio is lossy if less than this share of its frames arrives.
 const MIN_DELIVERY_RATIO: f64 = 0.5;

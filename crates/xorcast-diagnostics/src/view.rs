@@ -8,8 +8,8 @@ use xorcast_dashboard::{
 };
 use xorcast_proto::{CellId, VenueParameters};
 
-use super::cell_faults::{CellFault, find_cell_fault};
-use crate::monitor::{Observations, ReplicaStatistics};
+use crate::cell_faults::{CellFault, find_cell_fault};
+use crate::observations::{Observations, ReplicaStatistics};
 
 /// A cell is ready if its sharers can rebuild the clips of this share of the forecast requests.
 const READY_REQUEST_SHARE: f64 = 0.9;

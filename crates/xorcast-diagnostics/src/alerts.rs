@@ -5,11 +5,10 @@ use std::collections::BTreeSet;
 use xorcast_api::{Problem, Status, list_link_problems, merge_problems};
 use xorcast_dashboard::Severity::{Critical, Warning};
 use xorcast_dashboard::{Alert, CellView, format_count};
-use xorcast_editor::create_alert;
 use xorcast_proto::ReplicaIndex;
 
-use super::cell_faults::CellFault;
-use crate::monitor::Observations;
+use crate::cell_faults::CellFault;
+use crate::observations::Observations;
 
 /// An alert names at most this many cells.
 const MAX_NAMED_CELL_COUNT: usize = 8;
@@ -133,7 +132,7 @@ fn list_cell_alerts(cells: &[CellView]) -> Vec<Alert> {
 }
 
 /// Returns `None` for no cell.
-pub(super) fn format_cells(cells: impl Iterator<Item = usize>) -> Option<String> {
+pub(crate) fn format_cells(cells: impl Iterator<Item = usize>) -> Option<String> {
     let numbers: Vec<_> = cells.map(|cell| cell.to_string()).collect();
     match numbers.len() {
         0 => None,
@@ -141,4 +140,8 @@ pub(super) fn format_cells(cells: impl Iterator<Item = usize>) -> Option<String>
         2..=MAX_NAMED_CELL_COUNT => Some(format!("cells {}", numbers.join(", "))),
         cell_count => Some(format!("{cell_count} cells")),
     }
+}
+
+pub fn create_alert(Problem { summary, remedy }: &Problem) -> Alert {
+    Alert::new(Critical, summary, format!("{remedy}."))
 }

@@ -7,8 +7,8 @@ use xorcast_dashboard::Severity::{Critical, Warning};
 use xorcast_dashboard::{Alert, CellView, Interval, RequestCounts, format_count, format_share};
 use xorcast_proto::RefusalReason;
 
-use super::alerts::format_cells;
-use super::view::is_cell_ready;
+use crate::alerts::format_cells;
+use crate::view::is_cell_ready;
 
 const RECENT_TIME_S: f64 = 30.0;
 /// Fewer recent decisions do not show a trend.
