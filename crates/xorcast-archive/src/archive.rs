@@ -6,38 +6,17 @@ use std::path::Path;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::{BoxFuture, select_all};
+use futures_util::future::select_all;
 use tokio::sync::{Mutex, watch};
 use tokio::time::sleep;
 
 use crate::database::ArchiveDatabase;
 use crate::protocol::call_server;
-use crate::{
-    ArchiveRequest, ArchiveStatus, ArchivedLog, LogUpdate, PullRequest, Transport, decode_record, encode_record,
-};
+use crate::storage::{ArchiveStorage, Change};
+use crate::{ArchiveRequest, ArchiveStatus, LogUpdate, PullRequest, Transport, decode_record, encode_record};
 
 /// The pause after a failed request, and after a response that the archive has rejected.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
-
-/// One atomic write.
-pub struct Change {
-    pub status: ArchiveStatus,
-    /// Replaces the stored snapshot.
-    pub snapshot: Option<Bytes>,
-    /// The stored entries before this index are removed, before `entries` are added.
-    pub first_kept_index: u64,
-    pub entries: Vec<(u64, Bytes)>,
-}
-
-/// Each write is synced before its future completes. Writes take effect in the order of the calls.
-pub trait ArchiveStorage: Send + Sync + 'static {
-    fn commit_change(&self, change: Change) -> BoxFuture<'_, io::Result<()>>;
-
-    fn read_log(&self) -> BoxFuture<'_, io::Result<ArchivedLog>>;
-
-    /// Keeps the content, which is of the generation `generation_id`, elsewhere, and leaves the storage empty.
-    fn set_log_aside(&self, generation_id: u64) -> BoxFuture<'_, io::Result<()>>;
-}
 
 pub struct Archive {
     storage: Box<dyn ArchiveStorage>,

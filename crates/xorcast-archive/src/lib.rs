@@ -7,14 +7,18 @@
 mod archive;
 mod database;
 mod generation;
+mod log_position;
 mod protocol;
+mod storage;
 #[cfg(test)]
 mod tests;
 
-pub use archive::{Archive, ArchiveStorage, Change};
+pub use archive::Archive;
 pub use database::{DATABASE_FILE, list_abandoned_logs, read_log_file};
 pub use generation::Generation;
+pub use log_position::LogPosition;
 pub use protocol::{
-    ArchiveRequest, ArchiveStatus, ArchivedLog, LogPosition, LogUpdate, PULL_HOLD_TIME, PullRequest, STALL_TIMEOUT,
-    Transport, decode_record, encode_record, fetch_log, fetch_status, raise_timeline,
+    ArchiveRequest, ArchiveStatus, ArchivedLog, LogUpdate, PULL_HOLD_TIME, PullRequest, STALL_TIMEOUT, Transport,
+    decode_record, encode_record, fetch_log, fetch_status, raise_timeline,
 };
+pub use storage::{ArchiveStorage, Change};

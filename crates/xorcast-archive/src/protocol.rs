@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Generation;
+use crate::log_position::LogPosition;
 
 /// A replica with nothing to send answers a [`PullRequest`] after this time.
 pub const PULL_HOLD_TIME: Duration = Duration::from_secs(1);
@@ -22,14 +23,6 @@ pub trait Transport: Send + Sync + 'static {
     fn count_servers(&self) -> usize;
 
     fn send_request(&self, index: usize, request: Bytes) -> BoxFuture<'_, io::Result<Bytes>>;
-}
-
-/// The ID of a log entry. Within a generation, it identifies the whole log up to that entry.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct LogPosition {
-    pub term: u64,
-    pub leader: u64,
-    pub index: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -9,8 +9,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use xorcast_admission::{ArrivalReport, Booking, CellLoad, Reservation};
-use xorcast_api::{ClipUpdate, Forecast, Phase, Publication, Revocation, StaffToken};
-use xorcast_placement::Allocation;
+use xorcast_api::{BatchPart, ClipUpdate, Forecast, Phase, Publication, Revocation, StaffToken};
+use xorcast_coding::VerifyingKey;
+use xorcast_placement::{Allocation, CellAllocation};
 use xorcast_proto::{
     CellId, ClipError, ContentId, EnrolmentOptions, Holding, MAX_CLIP_COUNT, MAX_TOTAL_POSTER_BYTES, Manifest,
     MediaType, PhoneId, RefusalReason, Rendition, ReplicaIndex, RequestId, RequestStage, Role, Signed, Timestamp,
@@ -345,4 +346,59 @@ pub struct AdmittedPlay {
     pub terms: xorcast_proto::PlayTerms,
     /// The play continues a download, so its content can be of an earlier version of the clip.
     pub is_resumed: bool,
+}
+
+/// Equal for all attempts of one request, and for no other request.
+pub type WriteId = [u8; 16];
+
+/// What must hold when a [`Command::ApiWrite`] commits. `None` requires nothing.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct WriteConditions {
+    /// If a write with this ID has been applied, this one changes nothing and gets that one's response.
+    pub write_id: Option<WriteId>,
+    /// The token that must not have been revoked.
+    pub token_id: Option<u64>,
+    /// The configuration against whose keys and limits the request was checked.
+    pub config_revision: Option<u64>,
+    pub phase: Option<Phase>,
+    /// The key must verify the manifests from this content ID on.
+    pub manifest_key: Option<(ContentId, VerifyingKey)>,
+    /// The command takes effect only together with the other parts of its batch.
+    pub batch_part: Option<BatchPart>,
+    /// The proposer's time. A write that ends a match ends it for the requests before this time.
+    pub proposed_at: Timestamp,
+}
+
+/// Empty if all cells have the same forecast and the same network.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct CellAllocations {
+    /// For each cell, an index into `allocations`.
+    pub(crate) indexes: Vec<usize>,
+    pub(crate) allocations: Vec<CellAllocation>,
+}
+
+/// Which commands every replica can apply. The default is the level of a cluster that has never raised it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "u32")]
+pub struct CommandLevel(pub(crate) u32);
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the cluster uses command level {0}, but this executable supports only level {supported}; run the later release",
+    supported = CommandLevel::SUPPORTED.0
+)]
+pub struct UnsupportedLevel(pub(crate) u32);
+
+impl TryFrom<u32> for CommandLevel {
+    type Error = UnsupportedLevel;
+
+    fn try_from(level: u32) -> Result<Self, UnsupportedLevel> {
+        if level <= Self::SUPPORTED.0 { Ok(Self(level)) } else { Err(UnsupportedLevel(level)) }
+    }
+}
+
+impl From<CommandLevel> for u32 {
+    fn from(level: CommandLevel) -> Self {
+        level.0
+    }
 }

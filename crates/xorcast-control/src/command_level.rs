@@ -4,35 +4,8 @@
 //! gets that level in `get_own_level`. The cluster raises its level once every replica supports it, and until then no
 //! replica proposes such a command. A replica cannot decode a higher level than it supports, so it stops before them.
 
-use serde::{Deserialize, Serialize};
-
+use crate::command::CommandLevel;
 use crate::{Command, CommandError};
-
-/// The default is the level of a cluster that has never raised it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(try_from = "u32")]
-pub struct CommandLevel(u32);
-
-#[derive(Debug, thiserror::Error)]
-#[error(
-    "the cluster uses command level {0}, but this executable supports only level {supported}; run the later release",
-    supported = CommandLevel::SUPPORTED.0
-)]
-pub struct UnsupportedLevel(u32);
-
-impl TryFrom<u32> for CommandLevel {
-    type Error = UnsupportedLevel;
-
-    fn try_from(level: u32) -> Result<Self, UnsupportedLevel> {
-        if level <= Self::SUPPORTED.0 { Ok(Self(level)) } else { Err(UnsupportedLevel(level)) }
-    }
-}
-
-impl From<CommandLevel> for u32 {
-    fn from(level: CommandLevel) -> Self {
-        level.0
-    }
-}
 
 impl CommandLevel {
     pub const SUPPORTED: Self = Self(1);
@@ -67,7 +40,7 @@ fn get_own_level(_command: &Command) -> CommandLevel {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{VenueState, decode_stored, encode_stored};
+    use crate::{UnsupportedLevel, VenueState, decode_stored, encode_stored};
 
     const NEXT_LEVEL: CommandLevel = CommandLevel(CommandLevel::SUPPORTED.0 + 1);
 

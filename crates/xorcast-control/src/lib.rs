@@ -22,7 +22,7 @@ mod stored_encoding;
 
 pub use cell::*;
 pub use command::*;
-pub use command_level::{CommandLevel, UnsupportedLevel};
+pub use command::{CommandLevel, UnsupportedLevel};
 pub use interface::*;
 pub use replica::*;
 pub use session::*;

@@ -115,7 +115,7 @@ pub struct VerifiedFill {
 impl VerifiedFill {
     /// Sets the Wi-Fi channel that the phone has stated, if any.
     pub fn with_channel(self, channel: Option<ChannelId>) -> Self {
-        Self { channel: Some(channel.unwrap_or(crate::sendable::UNKNOWN_CHANNEL)), ..self }
+        Self { channel: Some(channel.unwrap_or(crate::keys::UNKNOWN_CHANNEL)), ..self }
     }
 
     /// Returns the terms of an editor's download of a whole clip. It has a fill's priority, and no limit on its amount.

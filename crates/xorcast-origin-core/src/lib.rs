@@ -8,9 +8,14 @@
 
 mod authorization;
 mod channel_meter;
+mod chunk_read;
+mod clip_pieces;
+mod config;
+mod keys;
 mod limiter;
 mod link;
 mod origin;
+mod output;
 mod queue;
 mod read_ahead;
 mod selection;
@@ -18,13 +23,18 @@ mod sendable;
 mod shares;
 mod source;
 mod transfer;
+mod wire_bytes;
 
 pub use authorization::{VerifiedFill, VerifiedRequest, verify_fill, verify_request};
-pub use origin::{CONNECTION_WINDOW_BYTES, Origin, OriginConfig, OriginOutput};
-pub use queue::{ConnectionId, MAX_FETCHES_PER_CONNECTION, MAX_QUEUED_FETCHES};
-pub use read_ahead::ChunkRead;
+pub use chunk_read::ChunkRead;
+pub use clip_pieces::{ClipPieces, DamagedPiece};
+pub use config::OriginConfig;
+pub use keys::ConnectionId;
+pub use origin::{CONNECTION_WINDOW_BYTES, Origin};
+pub use output::OriginOutput;
+pub use queue::{MAX_FETCHES_PER_CONNECTION, MAX_QUEUED_FETCHES};
 pub use shares::{
     MIN_SHARE_REQUEST_INTERVAL, SHARE_COUNT, SHARE_REQUEST_INTERVAL, ShareRequest, ShareVote, ShareVoter,
     VOTE_DURATION, Voter,
 };
-pub use source::{ClipPieces, DamagedPiece, MemoryClip, MemorySource, PieceSource};
+pub use source::{MemoryClip, MemorySource, PieceSource};

@@ -6,20 +6,20 @@ use std::task::Poll;
 use std::time::Duration;
 
 use xorcast_proto::timing::{ORIGIN_KEEPALIVE_INTERVAL, ORIGIN_TIMEOUT};
-use xorcast_proto::{
-    ChannelId, FetchRejection, Geometry, OriginResponse, Priority, Timestamp, TransferReport, VenueParameters,
-    to_bytes_per_second,
-};
+use xorcast_proto::{ChannelId, FetchRejection, OriginResponse, Priority, Timestamp, TransferReport};
 
 use crate::authorization::{Action, Allowances, AuthorizedFetch};
 use crate::channel_meter::ChannelMeter;
+use crate::config::OriginConfig;
+use crate::keys::{FetchKey, UNKNOWN_CHANNEL};
 use crate::limiter::RateLimiter;
 use crate::link::LinkQueue;
-use crate::queue::{Entry, FetchKey, TransferQueue};
+use crate::output::OriginOutput;
+use crate::queue::{Entry, TransferQueue};
 use crate::read_ahead::ReadAhead;
-use crate::sendable::UNKNOWN_CHANNEL;
 use crate::shares::{CapShares, Demand};
-use crate::transfer::{KEEPALIVE_BYTES, MAX_READ_BYTES, Transfer, count_wire_bytes};
+use crate::transfer::{MAX_READ_BYTES, Transfer};
+use crate::wire_bytes::{KEEPALIVE_BYTES, count_wire_bytes};
 use crate::{ClipPieces, ConnectionId, PieceSource, ShareRequest, ShareVote, VerifiedFill, VerifiedRequest, Voter};
 
 /// A phone that does not read takes this much of the cap, plus its socket buffers, before others are served instead.
@@ -47,73 +47,6 @@ const KEEPALIVE_SCAN_INTERVAL: Duration = Duration::from_millis(20);
 const SOURCE_POLL_INTERVAL: Duration = Duration::from_millis(4);
 /// Limit on unsent rejections. Further ones are dropped, and their phones time out.
 const MAX_PENDING_REJECTIONS: usize = 1 << 16;
-
-#[derive(Clone, Debug)]
-pub struct OriginConfig {
-    /// The cap of all origins together.
-    pub cap_bytes_per_second: f64,
-    /// The revision of the cluster configuration that has this cap.
-    pub config_revision: u64,
-    /// The size at which symbols are charged. A simulator's clips can have smaller symbols.
-    pub charged_geometry: Geometry,
-    pub origin_index: u8,
-    pub origin_count: u8,
-    pub replica_count: u8,
-    /// What this origin's link carries. `None` stands for no limit.
-    pub link_bytes_per_second: Option<f64>,
-    /// The configured goodput of each Wi-Fi channel. `None` ignores channels.
-    pub channel_bytes_per_second: Option<f64>,
-    /// A connection gets no chunks while it has this many charged bytes that the driver has not reported to
-    /// [`Origin::handle_flush`]. `None` disables flow control.
-    pub connection_window_bytes: Option<u64>,
-}
-
-impl OriginConfig {
-    /// Returns a configuration of revision 0 without flow control.
-    pub fn new(parameters: &VenueParameters, origin_index: u8, origin_count: u8, replica_count: u8) -> Self {
-        Self {
-            cap_bytes_per_second: to_bytes_per_second(parameters.origin_mbit_s),
-            config_revision: 0,
-            charged_geometry: parameters.geometry,
-            origin_index,
-            origin_count,
-            replica_count,
-            link_bytes_per_second: None,
-            channel_bytes_per_second: Some(to_bytes_per_second(parameters.channel_mbit_s)).filter(|&rate| rate > 0.0),
-            connection_window_bytes: None,
-        }
-    }
-}
-
-/// Over any one second, the `charged_bytes` of all origins' outputs sum to at most the cap.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum OriginOutput {
-    Send {
-        connection: ConnectionId,
-        response: OriginResponse,
-        charged_bytes: u64,
-    },
-    /// The driver may send the next `byte_count` bytes of the fill or write. The placement phase charges nothing for a write.
-    SendFill {
-        connection: ConnectionId,
-        byte_count: u64,
-        charged_bytes: u64,
-    },
-    /// For the voter's [`Origin::handle_share_request`] or [`crate::ShareVoter::handle_request`].
-    RequestShares {
-        voter: Voter,
-        request: ShareRequest,
-    },
-}
-
-impl OriginOutput {
-    pub fn charged_bytes(&self) -> u64 {
-        match self {
-            Self::Send { charged_bytes, .. } | Self::SendFill { charged_bytes, .. } => *charged_bytes,
-            Self::RequestShares { .. } => 0,
-        }
-    }
-}
 
 /// One origin process. `now` must not decrease between calls.
 pub struct Origin<S: PieceSource> {
@@ -365,7 +298,8 @@ impl<S: PieceSource> Origin<S> {
         self.update_limiters(now);
         self.queue.sendable.resume_channels(now);
         if self.shares.next_timeout().is_some_and(|time| now >= time) {
-            self.shares.review_claim(now, self.measure_demand(now), outputs);
+            let send_request = |voter, request| outputs.push(OriginOutput::RequestShares { voter, request });
+            self.shares.review_claim(now, self.measure_demand(now), send_request);
             self.update_limiters(now);
         }
         if now >= self.next_source_poll {

@@ -7,22 +7,15 @@ use xorcast_proto::{ChannelId, FetchId, Priority, Timestamp};
 
 use crate::ClipPieces;
 use crate::authorization::AuthorizedFetch;
+use crate::keys::{ConnectionId, FetchKey, Rank};
 use crate::sendable::SendableTransfers;
-use crate::transfer::{Transfer, count_wire_bytes};
+use crate::transfer::Transfer;
+use crate::wire_bytes::count_wire_bytes;
 
 /// Further fetches of the connection are `Unavailable`.
 pub const MAX_FETCHES_PER_CONNECTION: usize = 1024;
 /// Further fetches are `Unavailable`. Only `Rescue` fetches can use the second half.
 pub const MAX_QUEUED_FETCHES: usize = 1 << 18;
-
-/// Names one connection of a phone, or one fill response. The driver chooses it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ConnectionId(pub u64);
-
-pub(crate) type FetchKey = (ConnectionId, FetchId);
-
-/// Priority, [`Transfer::get_deadline`], [`Transfer::get_tiebreaker`], then arrival sequence.
-pub(crate) type Rank = (Priority, Timestamp, u64, u64);
 
 pub(crate) enum Entry<C> {
     /// The source has not returned the clip yet.

@@ -12,12 +12,10 @@ use rustc_hash::FxHashMap;
 use xorcast_proto::{ChannelId, FetchId, Priority, Timestamp};
 
 use crate::ConnectionId;
-use crate::queue::{FetchKey, Rank};
+use crate::keys::{FetchKey, Rank};
 
 /// A driver or a disk can be this late without losing a channel's airtime.
 const MAX_CREDIT: Duration = Duration::from_millis(30);
-/// Stands for the channels of all phones that fill without stating one. They could all be on the same.
-pub(crate) const UNKNOWN_CHANNEL: ChannelId = ChannelId(u64::MAX);
 
 #[derive(Default)]
 struct ChannelQueue {

@@ -6,28 +6,16 @@ use std::sync::Arc;
 use xorcast_proto::{FetchId, FetchQuery, FetchRejection, Timestamp};
 
 use crate::authorization::Permission;
-use crate::read_ahead::{ChunkRead, PendingChunks};
+use crate::chunk_read::{ChunkRead, PendingChunks};
 use crate::selection::Selection;
+use crate::wire_bytes::count_wire_bytes;
 use crate::{ClipPieces, ConnectionId, OriginOutput};
 
-/// A message's length prefix (4), kind (3), fetch ID (up to 9), offset (up to 3) and data length (up to 5).
-const MESSAGE_HEADER_BYTES: u64 = 24;
-/// A TLS 1.3 record's header, content type and authentication tag.
-const TLS_RECORD_OVERHEAD_BYTES: u64 = 22;
-const TLS_RECORD_BYTES: u64 = 16_384;
-/// A keepalive has only a length prefix and a variant.
-pub(crate) const KEEPALIVE_BYTES: u64 = 5 + TLS_RECORD_OVERHEAD_BYTES;
 /// Limit on the pieces read for one chunk, and before the state machine returns to its driver. Hashes and single stripes
 /// read far more than they send, so the cap alone does not bound that time.
 pub(crate) const MAX_READ_BYTES: u64 = 4 << 20;
 /// Limit on the pieces of one [`ChunkRead`], which reads them one after another, unless one piece is larger.
 const MAX_READ_AHEAD_CHUNK_BYTES: u64 = 64 << 10;
-
-/// Returns an upper bound on the bytes that a message with `payload_bytes` adds to a TLS stream.
-pub(crate) fn count_wire_bytes(payload_bytes: u64) -> u64 {
-    let message_bytes = payload_bytes + MESSAGE_HEADER_BYTES;
-    message_bytes + message_bytes.div_ceil(TLS_RECORD_BYTES) * TLS_RECORD_OVERHEAD_BYTES
-}
 
 /// A sequence of units: pieces for a fetch, bytes for a fill. A chunk holds whole units.
 pub(crate) struct Transfer<C> {

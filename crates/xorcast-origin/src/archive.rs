@@ -1,19 +1,12 @@
 //! Runs the archive of the replicated log within the data directory.
 
-use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use axum::extract::State;
-use axum::http::{HeaderMap, StatusCode};
-use bytes::Bytes;
 use xorcast_api::ArchiveTransport;
 use xorcast_archive::{Archive, list_abandoned_logs};
-use xorcast_net::Scope;
 
-use crate::context::Context;
-use crate::http_error::HttpError;
 use crate::{lock_mutex, run_blocking};
 
 /// The archive's directory within the data directory.
@@ -25,7 +18,7 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// An origin whose archive fails keeps serving clips, and opens the archive again until that succeeds.
 pub struct ArchiveHost {
     data_directory: PathBuf,
-    archive: Mutex<Result<Arc<Archive>, String>>,
+    pub archive: Mutex<Result<Arc<Archive>, String>>,
     abandoned_logs: Mutex<Vec<PathBuf>>,
 }
 
@@ -94,18 +87,4 @@ pub fn get_archive_path(data_directory: &Path) -> PathBuf {
 
 fn open_archive(directory: &Path) -> Result<Arc<Archive>, String> {
     Archive::open(directory).map(Arc::new).map_err(|error| error.to_string())
-}
-
-pub async fn answer_archive_request(
-    State(context): State<Arc<Context>>,
-    headers: HeaderMap,
-    request: Bytes,
-) -> Result<Bytes, HttpError> {
-    context.access.authenticate_request(&headers)?.require_scope(Scope::Archive)?;
-    let archive = lock_mutex(&context.archive.archive).clone();
-    let response = async { archive.map_err(io::Error::other)?.answer_request(request).await };
-    response.await.map_err(|error| match error.kind() {
-        io::ErrorKind::InvalidData => HttpError::new(StatusCode::BAD_REQUEST, error),
-        _ => HttpError::new(StatusCode::SERVICE_UNAVAILABLE, error),
-    })
 }

@@ -1,15 +1,10 @@
 //! Finds out whether the store can take an upload. A process whose disk has stalled still answers every other probe.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
-use crate::context::Context;
-use crate::run_blocking;
-
-const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// The disk has stalled when it has completed neither a probe nor a clip for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -52,7 +47,7 @@ impl DiskMonitor {
         }
     }
 
-    async fn run_probe(&self, probe: impl Future<Output = Result<(), String>>) {
+    pub async fn run_probe(&self, probe: impl Future<Output = Result<(), String>>) {
         let (mut probe, mut deadline) = (std::pin::pin!(probe), Instant::now() + STALL_TIMEOUT);
         loop {
             tokio::select! {
@@ -66,17 +61,10 @@ impl DiskMonitor {
     }
 }
 
-pub async fn monitor_disk(context: Arc<Context>) {
-    loop {
-        let library = context.library.clone();
-        let probe = run_blocking(move || library.store.probe_disk().map_err(|error| error.to_string()));
-        context.disk_monitor.run_probe(probe).await;
-        sleep(PROBE_INTERVAL).await;
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use tokio::time::sleep;
+
     use super::*;
 
     #[tokio::test(start_paused = true)]

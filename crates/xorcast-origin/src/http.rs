@@ -20,7 +20,7 @@ use xorcast_origin_client::{INSPECTIONS_PATH, PIECE_DIGESTS_PATH};
 use xorcast_origin_core::{ShareRequest, ShareVote};
 use xorcast_rollout::NodeReport;
 
-use crate::archive::answer_archive_request;
+use crate::archive_endpoint::answer_archive_request;
 use crate::context::Context;
 use crate::download::pace_download;
 use crate::http_error::HttpError;

@@ -4,6 +4,7 @@
 
 mod access;
 mod archive;
+mod archive_endpoint;
 mod cdn;
 mod clip;
 mod clip_file;
@@ -13,6 +14,7 @@ mod collector;
 mod context;
 mod digests;
 mod disk_monitor;
+mod disk_probe;
 mod download;
 mod egress_log;
 mod fetch;

@@ -9,6 +9,7 @@
 
 mod appender;
 mod confirmation;
+mod confirmation_waits;
 mod election;
 mod lineage;
 mod log_feed;

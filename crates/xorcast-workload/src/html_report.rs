@@ -9,8 +9,8 @@ use xorcast_dashboard::{
 };
 use xorcast_proto::{Completion, RequestStage};
 
+use crate::check::figures::get_quantile;
 use crate::check::{RequestSummary, summarize_requests};
-use crate::figures::get_quantile;
 use crate::process_state::ProcessState;
 use crate::{
     EventKind, Figures, OriginRecord, Outcome, Report, Verdict, Workload, WorkloadError, read_records, visit_records,

@@ -5,7 +5,6 @@
 mod check;
 mod error;
 mod event;
-mod figures;
 mod files;
 mod fill_setting;
 mod generator;
@@ -14,22 +13,24 @@ mod phone_labels;
 mod process_state;
 mod records;
 mod report;
+mod results;
 mod scenario;
 mod seek_log;
 mod timeline;
 mod workload;
 
+pub use check::figures::{Figures, PlayFigures};
 pub use check::{Promise, Verdict, Violation};
 pub use error::WorkloadError;
 pub use event::{Event, EventKind, PartitionDirection, ReplicaTarget};
-pub use figures::{Figures, PlayFigures};
 pub use fill_setting::FillSetting;
 pub use generator::{
     ArrivalShape, BackgroundState, Fault, FaultKind, GeneratorOptions, HighlightWeight, Preset, generate_workload,
 };
 pub use phone_labels::{ParsedPhoneId, PhoneLabel, PhoneLabels};
 pub use records::*;
-pub use report::{Report, check_results, write_report};
+pub use report::{Report, check_results};
+pub use results::write_report;
 pub use scenario::Scenario;
 pub use seek_log::SeekLog;
 pub use workload::{Clip, DEFAULT_SCALE, Phone, Workload};

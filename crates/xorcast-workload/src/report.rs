@@ -10,7 +10,7 @@ use xorcast_proto::Scheme;
 use crate::check::check_records;
 use crate::{Figures, PlayFigures, Promise, Verdict, Workload, WorkloadError};
 
-const FILE_NAME: &str = "report.json";
+pub(crate) const FILE_NAME: &str = "report.json";
 
 /// `Display` prints the figures and each promise's verdict.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -37,7 +37,12 @@ struct RunSettings {
 }
 
 impl Report {
-    fn new(workload: &Workload, scheme: Scheme, directory: &Path, statistics: Value) -> Result<Self, WorkloadError> {
+    pub(crate) fn new(
+        workload: &Workload,
+        scheme: Scheme,
+        directory: &Path,
+        statistics: Value,
+    ) -> Result<Self, WorkloadError> {
         let (figures, mut verdicts) = check_records(workload, directory)?;
         for host in statistics["lost_hosts"].as_array().into_iter().flatten().filter_map(Value::as_str) {
             for promise in [Promise::Consent, Promise::RateCaps] {
@@ -75,21 +80,6 @@ impl Report {
         let verdicts = self.verdicts.iter().filter(|verdict| verdict.promise == promise);
         verdicts.flat_map(|verdict| &verdict.violations).map(|violation| violation.count).sum()
     }
-}
-
-/// Ends a run: checks the records in `directory`, and writes report.json there.
-pub fn write_report(
-    workload: &Workload,
-    scheme: Scheme,
-    directory: &Path,
-    statistics: Value,
-) -> Result<Report, WorkloadError> {
-    let report = Report::new(workload, scheme, directory, statistics)?;
-    let path = directory.join(FILE_NAME);
-    let text = serde_json::to_string_pretty(&report).map_err(|error| WorkloadError::from_write(&path, error))?;
-    std::fs::write(&path, text + "\n").map_err(|error| WorkloadError::from_write(&path, error))?;
-    crate::html_report::write_html_report(workload, &report, directory)?;
-    Ok(report)
 }
 
 /// Checks a finished run, with the scale and the overrides in its report.json, followed by `extra_overrides`.

@@ -12,6 +12,7 @@ use xorcast_proto::{
 
 use super::detector::FailureDetector;
 use super::notification_pass::NotificationPass;
+use super::phone_session::PhoneSession;
 use crate::{ControlConfig, Output, ReplicaInput, SessionId, VenueState};
 
 /// Limit on [`AssignmentService::short_assignments`], each of which has 8 bytes per clip version.
@@ -30,15 +31,6 @@ impl Enrolment {
     pub(super) fn is_recorded(self, state: &VenueState, phone: PhoneId) -> bool {
         state.is_enrolled(phone, self.ticket_cell, self.quota_bytes, self.options.cached_role)
     }
-}
-
-#[derive(Default)]
-pub(super) struct PhoneSession {
-    pub(super) id: SessionId,
-    pub(super) cell: Option<CellId>,
-    planner: Option<ReplicaIndex>,
-    /// This replica has left an announcement to `planner`.
-    has_missed_announcement: bool,
 }
 
 #[derive(Default)]

@@ -11,6 +11,7 @@ mod lost_connections;
 mod notification_pass;
 mod origin_monitor;
 mod peer_returns;
+mod phone_session;
 mod planner_tables;
 mod proposals;
 mod reports;

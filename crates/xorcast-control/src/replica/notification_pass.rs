@@ -3,7 +3,7 @@
 use rustc_hash::FxHashMap;
 use xorcast_proto::PhoneId;
 
-use super::assignments::PhoneSession;
+use super::phone_session::PhoneSession;
 
 /// Each notified phone can send a request. A pass over many phones takes this many heartbeats: 4 s.
 const PASS_TICK_COUNT: usize = 80;

@@ -9,33 +9,13 @@ use xorcast_coding::VerifyingKey;
 use xorcast_proto::{ContentId, Timestamp};
 
 use super::VenueState;
-use crate::{ClipVersion, Command, CommandError, Phase, Response};
+use crate::command::{WriteConditions, WriteId};
+use crate::{ClipVersion, Command, CommandError, Response};
 
 /// A write is recognized until this many later ones with an ID have been applied.
 const MAX_APPLIED_WRITE_COUNT: usize = 1 << 16;
 /// A response is kept until the later ones have this many clips, which bounds their memory.
 const MAX_RESPONSE_CLIP_COUNT: usize = MAX_APPLIED_WRITE_COUNT;
-
-/// Equal for all attempts of one request, and for no other request.
-pub type WriteId = [u8; 16];
-
-/// What must hold when a [`Command::ApiWrite`] commits. `None` requires nothing.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct WriteConditions {
-    /// If a write with this ID has been applied, this one changes nothing and gets that one's response.
-    pub write_id: Option<WriteId>,
-    /// The token that must not have been revoked.
-    pub token_id: Option<u64>,
-    /// The configuration against whose keys and limits the request was checked.
-    pub config_revision: Option<u64>,
-    pub phase: Option<Phase>,
-    /// The key must verify the manifests from this content ID on.
-    pub manifest_key: Option<(ContentId, VerifyingKey)>,
-    /// The command takes effect only together with the other parts of its batch.
-    pub batch_part: Option<BatchPart>,
-    /// The proposer's time. A write that ends a match ends it for the requests before this time.
-    pub proposed_at: Timestamp,
-}
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct AppliedWrites {

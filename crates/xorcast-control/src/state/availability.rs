@@ -3,46 +3,13 @@
 //! No reader compares a clip's times with its clock. The log ends an embargo and takes an expired clip down, so every
 //! planner and every phone's listing changes at the same entry.
 
-use serde::{Deserialize, Serialize};
 use xorcast_api::ClipDetails;
 use xorcast_proto::{Timestamp, validate_availability};
 
 use super::VenueState;
+use super::availability_window::Availability;
 use super::catalog::{Catalog, create_clip_error};
 use crate::{Command, CommandError};
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Availability {
-    pub(super) available_from: Option<Timestamp>,
-    pub(super) expires_at: Option<Timestamp>,
-    pub(super) is_embargoed: bool,
-}
-
-impl Availability {
-    pub(super) fn is_unlimited(&self) -> bool {
-        *self == Self::default()
-    }
-
-    pub(super) fn has_times_of(&self, other: &Self) -> bool {
-        (self.available_from, self.expires_at) == (other.available_from, other.expires_at)
-    }
-
-    pub(super) fn merge_details(self, details: &ClipDetails) -> Self {
-        Self {
-            available_from: details.available_from.map_or(self.available_from, |time| time.0),
-            expires_at: details.expires_at.map_or(self.expires_at, |time| time.0),
-            is_embargoed: details.available_from.map_or(self.is_embargoed, |time| time.0.is_some()),
-        }
-    }
-
-    fn is_embargo_over(&self, now: Timestamp) -> bool {
-        self.is_embargoed && self.available_from <= Some(now)
-    }
-
-    fn is_expired(&self, now: Timestamp) -> bool {
-        self.expires_at.is_some_and(|time| time <= now)
-    }
-}
 
 fn list_details(command: &Command) -> Vec<(&String, &ClipDetails)> {
     match command {

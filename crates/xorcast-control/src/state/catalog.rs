@@ -16,7 +16,7 @@ use xorcast_proto::{
     validate_low_duration, validate_low_rendition, validate_playback_times, validate_weight,
 };
 
-use super::availability::Availability;
+use super::availability_window::Availability;
 use crate::{ClipVersion, Command, CommandError, Forecast, Publication};
 
 /// An entry's index in every phone's array of records. Purged entries free theirs, so the arrays stay short.
@@ -78,7 +78,7 @@ pub(super) struct Catalog {
     /// Over the current originals.
     pub(super) weight_sum: f64,
     #[serde(default)]
-    pub(super) sections: Vec<super::cell_forecasts::Section>,
+    pub(super) sections: Vec<super::section::Section>,
 }
 
 impl super::VenueState {

@@ -7,19 +7,11 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
-use xorcast_placement::{Allocation, CellAllocation, ClipForecast};
+use xorcast_placement::{Allocation, ClipForecast};
 use xorcast_proto::{CellId, ContentId, VenueParameters};
 
 use super::VenueState;
-
-/// Empty if all cells have the same forecast and the same network.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct CellAllocations {
-    /// For each cell, an index into `allocations`.
-    indexes: Vec<usize>,
-    allocations: Vec<CellAllocation>,
-}
+use crate::command::CellAllocations;
 
 /// The optimizer's input for [`CellAllocations`].
 #[derive(Debug, Default)]

@@ -2,21 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
 use xorcast_api::{CellForecast, MAX_CELL_FORECAST_COUNT};
 use xorcast_proto::{CellId, validate_weight};
 
 use super::VenueState;
 use super::catalog::{Catalog, VersionEntry, create_clip_error};
+use super::section::Section;
 use crate::CommandError;
-
-/// The cells that have equal weights.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Section {
-    pub(super) cells: BTreeSet<CellId>,
-    /// By clip ID. Every other clip has the venue's weight.
-    weights: BTreeMap<String, f64>,
-}
 
 /// Validates `forecasts`, and returns their sections in the order of their first cells.
 pub(super) fn group_forecasts(forecasts: &[CellForecast]) -> Result<Vec<Section>, CommandError> {

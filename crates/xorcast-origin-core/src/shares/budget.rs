@@ -5,7 +5,7 @@
 
 use super::SHARE_COUNT;
 use crate::OriginConfig;
-use crate::transfer::count_wire_bytes;
+use crate::wire_bytes::count_wire_bytes;
 
 /// A chunk holds at most this many bytes, unless one piece is larger.
 const MAX_CHUNK_BYTES: f64 = 256.0 * 1024.0;

@@ -18,7 +18,7 @@ use vote::CapSetting;
 pub use vote::{ShareRequest, ShareVote, ShareVoter, VOTE_DURATION, Voter};
 use xorcast_proto::{ReplicaIndex, Timestamp};
 
-use crate::{OriginConfig, OriginOutput};
+use crate::OriginConfig;
 
 /// An origin asks the voters at least this often.
 pub const SHARE_REQUEST_INTERVAL: Duration = Duration::from_millis(50);
@@ -166,7 +166,7 @@ impl CapShares {
     }
 
     /// Call at [`Self::next_timeout`].
-    pub fn review_claim(&mut self, now: Timestamp, demand: Demand, outputs: &mut Vec<OriginOutput>) {
+    pub fn review_claim(&mut self, now: Timestamp, demand: Demand, send_request: impl FnMut(Voter, ShareRequest)) {
         let (own_index, previous) = (self.request.origin_index, self.request.claim);
         let max_share_count = if self.is_serving(now) { self.budget.count_max_shares() } else { 0 };
         let mut claim = ShareClaim { held_shares: self.list_held_shares(now), max_share_count, demand, ..previous };
@@ -185,11 +185,11 @@ impl CapShares {
             && claim.held_shares == claim.claimed_shares
             && count_shares(&claims, &self.budget)[own_position] == announced_count;
         if now >= self.next_review || !is_settled {
-            self.send_claim(now, claim, outputs);
+            self.send_claim(now, claim, send_request);
         }
     }
 
-    fn send_claim(&mut self, now: Timestamp, claim: ShareClaim, outputs: &mut Vec<OriginOutput>) {
+    fn send_claim(&mut self, now: Timestamp, claim: ShareClaim, mut send_request: impl FnMut(Voter, ShareRequest)) {
         let (own_index, previous_shares) = (self.request.origin_index, self.request.claim.claimed_shares);
         for (share, (claimed_since, votes)) in self.share_votes.iter_mut().enumerate() {
             if claim.claimed_shares.contains(share) != previous_shares.contains(share) {
@@ -213,7 +213,7 @@ impl CapShares {
         let is_unanimous = self.answers.origins.iter().all(|&expiry| expiry >= now + MIN_REMAINING_VOTE);
         let replica_count = if is_unanimous { 0 } else { self.answers.replicas.len() as u8 };
         let replicas = (0..replica_count).map(|index| Voter::Replica(ReplicaIndex(index)));
-        outputs.extend(origins.chain(replicas).map(|voter| OriginOutput::RequestShares { voter, request }));
+        origins.chain(replicas).for_each(|voter| send_request(voter, request));
     }
 
     /// An origin with a superseded cap gets no vote. If a rollout has skipped it because it reaches no replica, it stops sending.

@@ -13,13 +13,10 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tracing::Instrument;
 use xorcast_archive::{Archive, ArchivedLog};
-use xorcast_proto::ReplicaIndex;
 use xorcast_proto::wire::{decode_message, encode_message};
 
 use super::Defect;
 use super::disk::{Mount, ReplicaDisk};
-use super::network::Endpoint;
-use crate::storage::LogStore;
 use crate::types::TypeConfig;
 use crate::{Application, FORMAT_VERSION, Proposer, RaftNode, StateEncoder};
 
@@ -88,7 +85,7 @@ impl Lifetime {
         }
     }
 
-    fn spawn_task(&self, server: Server, future: impl Future<Output: Send> + Send + 'static) {
+    pub(super) fn spawn_task(&self, server: Server, future: impl Future<Output: Send> + Send + 'static) {
         let lifetime = self.clone();
         spawn_task(async move { lifetime.run_future(future).await }.instrument(tracing::info_span!("", ?server)));
     }
@@ -105,8 +102,8 @@ pub struct ReplicaProcess {
 pub struct State {
     pub replica_disks: Vec<Mount<ReplicaDisk>>,
     pub origin_disks: Vec<Mount<ArchivedLog>>,
-    replicas: BTreeMap<usize, ReplicaProcess>,
-    archives: BTreeMap<usize, (Arc<Archive>, Lifetime)>,
+    pub(super) replicas: BTreeMap<usize, ReplicaProcess>,
+    pub(super) archives: BTreeMap<usize, (Arc<Archive>, Lifetime)>,
     /// The replica count of each server that has not read the latest configuration yet.
     pub outdated_counts: BTreeMap<Server, usize>,
     pub cut_links: BTreeSet<(Server, Server)>,
@@ -196,24 +193,6 @@ impl Cluster {
         self.lock_state().origin_disks[index].access(operation).unwrap()
     }
 
-    /// Does nothing if the server runs.
-    pub fn start_server(self: &Arc<Self>, server: Server) {
-        let replica_count = self.lock_state().outdated_counts.get(&server).copied().unwrap_or(self.count_replicas());
-        let endpoint =
-            Arc::new(Endpoint { cluster: self.clone(), source: server, replica_count, lifetime: Lifetime::default() });
-        match server {
-            Server::Replica(index) if self.get_replica(index).is_none() => self.start_replica(index, endpoint),
-            Server::Origin(index) if self.get_archive(index).is_none() => {
-                let status = self.access_origin_disk(index, |log| log.status.clone());
-                let archive = Arc::new(Archive::new(self.lock_state().origin_disks[index].clone(), status));
-                let lifetime = endpoint.lifetime.clone();
-                self.lock_state().archives.insert(index, (archive.clone(), lifetime.clone()));
-                lifetime.spawn_task(server, async move { archive.pull_log(index as u8, &*endpoint).await });
-            }
-            _ => {}
-        }
-    }
-
     pub fn crash_server(&self, server: Server) {
         fn remount<T>(mount: &mut Mount<T>) {
             let disk = mount.0.lock().take().unwrap();
@@ -247,39 +226,13 @@ impl Cluster {
         }
     }
 
-    fn start_replica(self: &Arc<Self>, index: usize, endpoint: Arc<Endpoint>) {
-        let is_abandoned = self.access_replica_disk(index, |disk| disk.open_log(endpoint.replica_count));
-        let (log_store, mutations) = LogStore::new(self.access_replica_disk(index, |disk| disk.log.clone()));
-        let (server, lifetime, mut state) = (endpoint.source, endpoint.lifetime.clone(), self.lock_state());
-        let (disk, own_index) = (state.replica_disks[index].clone(), ReplicaIndex(index as u8));
-        let node = RaftNode::new(log_store, Arc::new(disk.clone()), own_index, endpoint.clone(), endpoint).unwrap();
-        let process = ReplicaProcess { node: Arc::new(node), application: Arc::default(), lifetime: lifetime.clone() };
-        state.abandoned_log_count += u64::from(is_abandoned);
-        state.replicas.insert(index, process.clone());
-        lifetime.spawn_task(server, disk.write_mutations(mutations));
-        let cluster = self.clone();
-        lifetime.spawn_task(server, async move {
-            let (proposer, proposals) = Proposer::new();
-            let wait_for_restart = async {
-                process.node.restart_signal.notified().await;
-                sleep(Duration::from_millis(fastrand::u64(..300))).await;
-            };
-            tokio::select! {
-                biased;
-                Err(error) = process.node.run(process.application.clone(), proposals) => {
-                    cluster.lock_state().error.get_or_insert(format!("replica {index} has failed: {error}"));
-                }
-                () = cluster.run_client(index, &process, &proposer) => {}
-                () = wait_for_restart => {
-                    cluster.crash_server(server);
-                    cluster.start_server(server);
-                }
-            }
-        });
-    }
-
     /// Any two confirmed states must be prefixes of one list. Several writes can await their confirmations.
-    async fn run_client(self: &Arc<Self>, index: usize, process: &ReplicaProcess, proposer: &Proposer<WriteList>) {
+    pub(super) async fn run_client(
+        self: &Arc<Self>,
+        index: usize,
+        process: &ReplicaProcess,
+        proposer: &Proposer<WriteList>,
+    ) {
         loop {
             sleep(Duration::from_millis(fastrand::u64(..600))).await;
             self.lock_state().last_write += 1;

@@ -8,6 +8,7 @@ mod disk;
 mod faults;
 mod network;
 mod scenario;
+mod startup;
 mod traffic;
 
 use std::ops::Range;

@@ -6,7 +6,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use xorcast_proto::{ChannelId, list_segment_end_times, to_bytes_per_second};
 
 use super::links::{MAX_BURST_S, list_first_times};
-use super::requests::RequestSummary;
+use super::summaries::RequestSummary;
 use super::{Findings, Promise};
 use crate::timeline::Timeline;
 use crate::{EventKind, Outcome, Workload};

@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 use xorcast_proto::timing::{HANDSHAKE_ROUND_TRIPS, ORIGIN_IDLE_TIMEOUT};
 use xorcast_proto::to_bytes_per_second;
 
-use super::requests::RequestSummary;
+use super::summaries::RequestSummary;
 use super::{Findings, Promise};
 use crate::{EventKind, Outcome, OverdueRecord, Workload};
 

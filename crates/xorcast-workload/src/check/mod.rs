@@ -2,6 +2,7 @@
 
 mod channels;
 mod envelope;
+pub(crate) mod figures;
 mod links;
 mod opt_outs;
 mod placement;
@@ -9,6 +10,8 @@ mod playback;
 mod plays;
 mod replay;
 mod requests;
+mod rule_checker;
+mod summaries;
 mod traffic;
 mod versions;
 
@@ -17,8 +20,8 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use playback::{INITIAL_BUFFER_S, STARTUP_TARGET_S};
-pub(crate) use plays::PlaySummary;
-pub(crate) use requests::{MAX_REFUSAL_DELAY_S, RequestSummary};
+pub(crate) use rule_checker::MAX_REFUSAL_DELAY_S;
+pub(crate) use summaries::RequestSummary;
 
 use self::replay::ReplayHistory;
 use crate::{Figures, Workload, WorkloadError, read_records};

@@ -6,7 +6,8 @@ use xorcast_proto::Rendition;
 
 use super::Promise::{ConsistentRecords, Deadline, Integrity, NoSilentDrop};
 use super::playback::{STARTUP_TARGET_S, compute_playback_start_s};
-use super::requests::{RequestSummary, RuleChecker, extend_deadline_s};
+use super::rule_checker::{RuleChecker, extend_deadline_s};
+use super::summaries::{PlaySummary, RequestSummary};
 use super::{Findings, TIME_RESOLUTION_S};
 use crate::{Outcome, VersionRecord, Workload};
 
@@ -18,16 +19,6 @@ pub(super) struct PlayEvents<'a> {
     pub cancel_s: f64,
     pub crash_s: f64,
     pub pauses: &'a [Range<f64>],
-}
-
-#[derive(Clone, Copy, Default)]
-pub(crate) struct PlaySummary {
-    /// Whether the play is in the denominator of the shares.
-    pub is_counted: bool,
-    /// It is valid, starts within [`STARTUP_TARGET_S`], and does not stall before its fan leaves.
-    pub is_watched: bool,
-    /// The same in the original rendition.
-    pub is_smooth: bool,
 }
 
 /// Checks the play of `summary`, and completes `summary`.

@@ -13,7 +13,7 @@ use xorcast_proto::{ContentId, CoordinatorMessage, FillCommand, Layout, PhoneId,
 
 use super::demands::Demands;
 use super::pacer::{Pacer, RoundIndex};
-use super::relays::Relays;
+use super::relays::{Outcome, Relays};
 use super::sharers::Sharers;
 use super::volunteers::Volunteers;
 use crate::cell::context::Context;
@@ -39,16 +39,6 @@ const MIN_SAMPLED_POPULATION: usize = 4 * SAMPLE_SIZE;
 const MIN_REPEATED_MISSING_RATIO: usize = 3;
 /// A phone that has all pieces of a live version needs this long to store them, and then says so without a poll.
 const STORE_DELAY: Duration = Duration::from_millis(700);
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Outcome {
-    /// No phone lacks a piece, or the version has left the allocation.
-    Finished,
-    /// Some pieces have arrived, so the senders of the others are suspect.
-    Stalled,
-    /// No piece has arrived, so the radio may be losing every frame.
-    Undelivered { missing_count: usize },
-}
 
 #[derive(Clone, Copy)]
 enum Stage {

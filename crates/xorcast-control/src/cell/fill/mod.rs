@@ -19,10 +19,10 @@ use xorcast_proto::{
     Transmission, VenueParameters,
 };
 
-use self::broadcast::{Broadcast, Outcome};
+use self::broadcast::Broadcast;
 use self::demands::Demands;
 use self::pacer::{Pacer, ROUND_INTERVAL};
-use self::relays::{Relays, count_grantable_pieces};
+use self::relays::{Outcome, Relays, count_grantable_pieces};
 use self::sharers::Sharers;
 use self::volunteers::Volunteers;
 use super::context::Context;

@@ -10,7 +10,6 @@ use xorcast_proto::{
     VenueParameters, to_bytes_per_second,
 };
 
-use super::broadcast::Outcome;
 use super::sharers::Sharers;
 use crate::cell::context::Context;
 
@@ -166,4 +165,14 @@ impl Relays {
             self.0.insert(phone, relay);
         }
     }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Outcome {
+    /// No phone lacks a piece, or the version has left the allocation.
+    Finished,
+    /// Some pieces have arrived, so the senders of the others are suspect.
+    Stalled,
+    /// No piece has arrived, so the radio may be losing every frame.
+    Undelivered { missing_count: usize },
 }

@@ -3,7 +3,6 @@
 mod catalog;
 mod replay;
 mod totals;
-mod upgrade;
 
 pub use catalog::*;
 pub use replay::*;

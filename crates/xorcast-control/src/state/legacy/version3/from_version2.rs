@@ -1,6 +1,6 @@
 //! Converts the state to format version 3, as release 0.3.0 did. A field that version 2 lacks gets its initial value.
 
-use super::{ClipDemand, Demand, State, Totals};
+use crate::state::legacy::version2::{ClipDemand, Demand, State, Totals};
 use crate::state::legacy::version3 as next;
 
 impl From<State> for next::State {

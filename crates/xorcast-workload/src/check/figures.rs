@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use xorcast_proto::{CellId, SourceBytes, get_quantile_index};
 
-use crate::check::{PlaySummary, RequestSummary, STARTUP_TARGET_S};
+use super::playback::STARTUP_TARGET_S;
+use super::summaries::{PlaySummary, RequestSummary};
 use crate::{Outcome, RequestRecord, Workload};
 
 /// The `low_rtt_` figures count only the phones whose round trip is below this.
