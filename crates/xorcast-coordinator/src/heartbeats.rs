@@ -163,3 +163,15 @@ pub async fn send_heartbeats(context: &Context, replica: ReplicaIndex) -> io::Re
         () = wait_until_silent => Err(io::ErrorKind::TimedOut.into()),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::raft_transport::frozen_messages;
+
+    #[test]
+    fn frozen_messages_decode() {
+        frozen_messages::assert_decodable::<HeartbeatMessage>("HeartbeatMessage");
+        frozen_messages::assert_decodable::<Receipt>("Receipt");
+    }
+}

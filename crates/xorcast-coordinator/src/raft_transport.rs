@@ -125,6 +125,10 @@ async fn receive_request(reader: &mut MessageReader, writer: &mut MessageWriter)
 }
 
 #[cfg(test)]
+#[path = "../../xorcast-proto/tests/frozen/mod.rs"]
+pub(crate) mod frozen_messages;
+
+#[cfg(test)]
 mod tests {
     use std::sync::Arc;
 
@@ -158,6 +162,16 @@ mod tests {
                 connection = accept_greeting => connection,
             };
             assert_eq!(reader.receive::<Request>().await.is_err(), is_cancellable);
+        }
+    }
+
+    #[test]
+    fn frozen_messages_decode() {
+        frozen_messages::assert_decodable::<crate::peers::Greeting>("Greeting");
+        frozen_messages::assert_decodable::<Request>("TransportRequest");
+        frozen_messages::assert_variants_decodable::<Reply>("TransportReply");
+        for body in frozen_messages::list_encodings("ReplicaStatistics") {
+            serde_json::from_slice::<crate::monitor::ReplicaStatistics>(&body).unwrap();
         }
     }
 }

@@ -167,3 +167,15 @@ async fn reject_version(
         Err(error) => error.into(),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frozen_messages_decode() {
+        crate::frozen_messages::assert_decodable::<Hello>("Hello");
+        crate::frozen_messages::assert_decodable::<Result<PeerProtocol, Rejection>>("PeerProtocol");
+        crate::frozen_messages::assert_variants_decodable::<Rejection>("Rejection");
+    }
+}

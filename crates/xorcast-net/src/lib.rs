@@ -11,6 +11,9 @@ mod datagram;
 mod delay;
 mod dialer;
 mod framing;
+#[cfg(test)]
+#[path = "../../xorcast-proto/tests/frozen/mod.rs"]
+mod frozen_messages;
 mod handshake;
 mod http;
 mod http_proxy;

@@ -1,5 +1,7 @@
 //! Messages between this release and a later one, whose schema has more fields, kinds and values.
 
+mod frozen;
+
 use std::time::Duration;
 
 use minicbor::{Decode, Encode};
@@ -143,4 +145,25 @@ fn unknown_capabilities_do_not_hide_known_ones() {
     let decode_capabilities = |numbers: &[u32]| decode_cbor::<Capabilities>(&encode_cbor(&numbers)).unwrap().unwrap();
     assert!(decode_capabilities(&[900, 0]).contains(Capability::Datagrams));
     assert!(!decode_capabilities(&[900]).contains(Capability::Datagrams));
+}
+
+#[test]
+fn frozen_messages_decode() {
+    frozen::assert_variants_decodable::<PhoneMessage>("PhoneMessage");
+    frozen::assert_variants_decodable::<CoordinatorMessage>("CoordinatorMessage");
+    frozen::assert_variants_decodable::<OriginRequest>("OriginRequest");
+    frozen::assert_variants_decodable::<OriginResponse>("OriginResponse");
+    frozen::assert_variants_decodable::<FillReport>("FillReport");
+    frozen::assert_variants_decodable::<FillCommand>("FillCommand");
+    frozen::assert_variants_decodable::<CatalogRequest>("CatalogRequest");
+    frozen::assert_variants_decodable::<CatalogMessage>("CatalogMessage");
+    frozen::assert_variants_decodable::<FetchAuthorization>("FetchAuthorization");
+    frozen::assert_variants_decodable::<FetchQuery>("FetchQuery");
+    frozen::assert_variants_decodable::<RequestStage>("RequestStage");
+    frozen::assert_decodable::<Manifest>("Manifest");
+    frozen::assert_decodable::<Acceptance>("Acceptance");
+    frozen::assert_decodable::<Grant>("Grant");
+    frozen::assert_decodable::<FillGrant>("FillGrant");
+    frozen::assert_decodable::<DatagramKey>("DatagramKey");
+    frozen::assert_decodable::<Vec<ListedClip>>("ListedClips");
 }

@@ -98,3 +98,13 @@ pub enum ControlError {
     #[n(2)]
     InvalidRate(#[n(0)] f64),
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frozen_messages_decode() {
+        crate::frozen_messages::assert_decodable::<StampedCommand>("StampedCommand");
+    }
+}

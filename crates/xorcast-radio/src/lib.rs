@@ -6,6 +6,9 @@ mod bus_client;
 mod bus_protocol;
 mod control_client;
 mod event_batch;
+#[cfg(test)]
+#[path = "../../xorcast-proto/tests/frozen/mod.rs"]
+mod frozen_messages;
 mod multicast;
 mod radio;
 #[cfg(feature = "server")]

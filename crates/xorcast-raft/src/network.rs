@@ -197,3 +197,35 @@ impl RaftNetworkV2<TypeConfig> for PeerClient {
         Ok(self.call_raft(Request::TransferLeader(request)).await?)
     }
 }
+
+#[cfg(test)]
+#[path = "../../xorcast-proto/tests/frozen/mod.rs"]
+mod frozen_messages;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frozen_messages_decode() {
+        use xorcast_archive::{ArchiveRequest, ArchiveStatus, ArchivedLog, LogUpdate, PullRequest};
+
+        fn assert_decodable<T: DeserializeOwned>(name: &str) {
+            for bytes in frozen_messages::list_encodings(name) {
+                decode_record::<T>(&bytes).expect(name);
+            }
+        }
+
+        assert_decodable::<(RequestHeader, Request)>("RaftRequest");
+        assert_decodable::<Result<StreamAppendResult<TypeConfig>, String>>("AppendResponse");
+        assert_decodable::<Result<VoteResponse<TypeConfig>, String>>("VoteResponse");
+        assert_decodable::<Result<SnapshotResponse<TypeConfig>, String>>("SnapshotResponse");
+        assert_decodable::<Result<TransferLeaderResponse<TypeConfig>, String>>("TransferLeaderResponse");
+        assert_decodable::<Result<crate::recovery_plan::ReplicaPosition, String>>("ReplicaPosition");
+        assert_decodable::<ArchiveRequest>("ArchiveRequest");
+        assert_decodable::<ArchiveStatus>("ArchiveStatus");
+        assert_decodable::<ArchivedLog>("ArchivedLog");
+        assert_decodable::<PullRequest>("PullRequest");
+        assert_decodable::<Option<LogUpdate>>("LogUpdate");
+    }
+}

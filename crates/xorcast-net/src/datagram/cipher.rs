@@ -99,4 +99,9 @@ mod tests {
         assert!([first, second].iter_mut().all(|datagram| server.open_packet::<u8>(datagram).is_none()));
         assert_eq!(client.seal_packet(&Packet::Message(vec![0_u8; MAX_DATAGRAM_BYTES])), None);
     }
+
+    #[test]
+    fn frozen_messages_decode() {
+        crate::frozen_messages::assert_variants_decodable::<Packet<xorcast_proto::PhoneMessage>>("Packet");
+    }
 }

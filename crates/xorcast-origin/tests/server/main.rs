@@ -8,6 +8,7 @@ mod delivery;
 mod discarded_log;
 mod downloads;
 mod free_responses;
+mod frozen_bodies;
 mod handover;
 mod health;
 mod known_bugs;
