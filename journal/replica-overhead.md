@@ -42,7 +42,6 @@ So the archives' 3 MB/s for 100 cells are the highlights of a first half that la
 | 4. Two monitors poll at the heartbeats' times | Each woke the thread separately |
 | 5. A burst defers snapshots and the archives' compactions, until the log has twice its limit | See above |
 | 6. A phone repeats a fill demand only to its planner | A standby answered each with a command that the phone dropped |
-| 7. A thread polls the phone's clock | The runtime's timer wheel woke two or three times for each poll |
 
 Changes 1 to 4 were measured together, but mostly affect different threads. The workload has 5 replicas, 6 origins and 20 cells, so its servers' traffic is that of a venue:
 
@@ -67,9 +66,8 @@ That is one run each, of a build with debug assertions, on a host that lost up t
 | Idle | Before: ms/s; wakeups/s | After | Changes |
 | --- | --- | --- | --- |
 | Replicas | 235; 960 | 227; 782 | 2, 4 |
-| 1,000 phones | 408; 2,004 | 326; 1,315 | 7 |
 
-**The replicas' CPU time is not halved**, and the idle phones still wake more often than the 785 times of 0.4.0. Change 6 alone took the simulated cell's fill messages from 31,819 to 28,491, with equal results.
+**The replicas' CPU time is not halved.** Change 6 alone took the simulated cell's fill messages from 31,819 to 28,491, with equal results.
 Change 5 has only a test of its threshold.
 
 ## Costs
@@ -77,12 +75,17 @@ Change 5 has only a test of its threshold.
 - A routine command reaches an archive up to 200 ms later, and a follower confirms a placement report up to one heartbeat later. In a burst, a staff write can wait for such a command too.
 - A load or a reservation commits up to 80 ms later.
 - A replica that restarts after a burst can have twice as much log to replay.
-- A phone has one more thread.
 
 ## The time of a decision
 
 With several hosts, the harness replays every event 75 ms late, so that none is early on any clock. Decisions and startups count from the workload's time, so **75 of the 120 ms were the harness**.
 The rest was not traced. `commit_seconds` had a mean of 45 to 65 ms, which seemed to explain it, but included the deferrable commands, whose batches are 100 ms apart. It now omits them.
+
+## Idle phones: reverted
+
+The runtime's timer wheel wakes two or three times for each poll of the phone's clock. With a thread for that poll ([clock-thread.patch](clock-thread.patch)), the idle phones of the runs above took
+326 instead of 408 ms/s, and woke 1,315 instead of 2,004 times a second; 0.4.0 had 785. But the thread keeps running while only the runtime is stopped, so
+`app_without_notice_replaces_a_silent_connection_despite_its_backlog` failed. A real suspension stops all threads, so the patch needs a test that stops a whole process.
 
 ## Not built
 

@@ -87,7 +87,7 @@ pub(crate) struct Driver {
     /// Notified when a connection to a replica has died without a packet, as those to the origins then have.
     silent_failures: Notify,
     invitations: rehearsal::Invitations,
-    clock_polled_at: Arc<Mutex<Timestamp>>,
+    clock_polled_at: Mutex<Timestamp>,
     dialer: xorcast_net::Dialer,
     credentials: watch::Sender<Arc<Credentials>>,
     /// The token that the app has last supplied. `credentials` can have its renewal.
@@ -173,7 +173,7 @@ impl Driver {
             resumptions: watch::Sender::default(),
             silent_failures: Notify::new(),
             invitations: Default::default(),
-            clock_polled_at: Arc::new(Mutex::new(xorcast_net::get_timestamp())),
+            clock_polled_at: Mutex::new(xorcast_net::get_timestamp()),
             credentials: watch::Sender::new(credentials.clone()),
             app_token,
             dialer,

@@ -5,20 +5,19 @@
 //! phone opens a second connection, and keeps whichever responds first. A replica closes the first connection only when
 //! it accepts the second, so a slow link loses nothing, and a dead one costs [`REPLACEMENT_DELAY`] and one handshake.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
-use xorcast_net::{MessageSender, get_timestamp, spawn_detached_thread};
-use xorcast_proto::{PhoneMessage, Timestamp};
+use tokio::sync::watch;
+use xorcast_net::{MessageSender, get_timestamp};
+use xorcast_proto::PhoneMessage;
 
 use super::Driver;
 
 /// With a handshake of three round trips and a request of one, it leaves 0.6 s of a decision's 1 s to the coordinator.
 pub(super) const REPLACEMENT_DELAY: Duration = Duration::from_millis(400);
-/// The polls are most of the wakeups of an idle phone.
+/// Each poll costs two wakeups, which are most of those of an idle phone.
 const CLOCK_POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// A longer time between two polls of the clock is a suspension.
 const MAX_POLL_GAP: Duration = Duration::from_secs(3);
@@ -86,7 +85,8 @@ impl Driver {
 
     /// Finds a suspension of which the app has given no notice. A sleeping device stops the timers, so a request calls it too.
     pub(super) fn detect_suspension(&self) {
-        if poll_clock(&self.clock_polled_at) {
+        let now = get_timestamp();
+        if now - std::mem::replace(&mut *self.clock_polled_at.lock(), now) > MAX_POLL_GAP {
             self.handle_resumption();
         }
     }
@@ -96,29 +96,10 @@ impl Driver {
         self.resumptions.send_replace(());
     }
 
-    /// A thread polls the clock, because the runtime's timer wheel would wake two or three times for each poll.
     pub(super) async fn run_suspension_detector(self: Arc<Self>) {
-        let ((_stop_sender, stop_receiver), resumptions) = (mpsc::channel::<()>(), Arc::new(Notify::new()));
-        let (polled_at, notifier) = (self.clock_polled_at.clone(), resumptions.clone());
-        let poll_until_stopped = move || {
-            while stop_receiver.recv_timeout(CLOCK_POLL_INTERVAL) == Err(mpsc::RecvTimeoutError::Timeout) {
-                if poll_clock(&polled_at) {
-                    notifier.notify_one();
-                }
-            }
-        };
-        if let Err(error) = spawn_detached_thread("clock", poll_until_stopped) {
-            tracing::warn!(%error, "cannot start the thread that detects suspensions; requests test the connections");
-        }
         loop {
-            resumptions.notified().await;
-            self.handle_resumption();
+            tokio::time::sleep(CLOCK_POLL_INTERVAL).await;
+            self.detect_suspension();
         }
     }
-}
-
-/// Sets `polled_at` to the current time. Returns whether the app has been suspended since its previous value.
-fn poll_clock(polled_at: &Mutex<Timestamp>) -> bool {
-    let now = get_timestamp();
-    now - std::mem::replace(&mut *polled_at.lock(), now) > MAX_POLL_GAP
 }
