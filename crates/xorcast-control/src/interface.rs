@@ -6,7 +6,6 @@ use xorcast_proto::{
     CellId, CoordinatorMessage, Epoch, PhoneId, PhoneMessage, ReplicaIndex, Timestamp, VenueParameters,
 };
 
-use crate::replica::{CommitStatus, LostConnectionBatch, TableChanges, TableRevision};
 use crate::{AllocationJob, Command, Response};
 
 /// One replica's settings. While it runs, only the rates can rise, and the forecast of requests can change.
@@ -225,4 +224,43 @@ pub struct Heartbeat {
     /// The revision of the sender's copy of the receiver's planners.
     #[n(13)]
     pub(crate) acknowledged_planners: TableRevision,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
+pub(crate) enum CommitStatus {
+    Unknown,
+    Stalled,
+    /// One of the last two probes has committed.
+    Committing,
+}
+
+/// Every heartbeat from `created_at` on repeats the batch, until all reachable peers have acknowledged one of them.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub(crate) struct LostConnectionBatch {
+    #[n(0)]
+    pub(crate) created_at: Timestamp,
+    #[n(1)]
+    pub(crate) phones: Vec<PhoneId>,
+}
+
+/// One state of a [`PlannerTable`]. Every process starts with the empty table, whose `change_count` is 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub(crate) struct TableRevision {
+    /// Identifies the process that owns the table.
+    #[n(0)]
+    pub(crate) started_at: Timestamp,
+    #[n(1)]
+    pub(crate) change_count: u64,
+}
+
+/// Takes a copy that has at least `base_change_count` changes to `revision`.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub(crate) struct TableChanges {
+    #[n(0)]
+    pub(crate) base_change_count: u64,
+    #[n(1)]
+    pub(crate) revision: TableRevision,
+    /// `None` for a cell that the replica no longer plans.
+    #[n(2)]
+    pub(crate) summaries: Vec<(CellId, Option<PlannerSummary>)>,
 }

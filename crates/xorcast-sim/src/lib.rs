@@ -9,6 +9,7 @@
 //! match takes no time. A crash is silence: no peer sees a connection close.
 
 mod cell;
+mod client_request;
 mod context;
 mod coordinator;
 mod downlinks;

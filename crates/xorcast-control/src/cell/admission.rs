@@ -17,7 +17,8 @@ use xorcast_proto::{
 
 use super::context::{Context, TICK_INTERVAL};
 use super::load_control::MAX_ADMISSION_WAIT;
-use super::requests::{ActiveRequest, OpenRequests, PendingRequest, Proposal, build_request_spec, get_request_range};
+use super::request_spec::build_request_spec;
+use super::requests::{ActiveRequest, OpenRequests, PendingRequest, Proposal, get_request_range};
 use crate::{AdmittedPlay, ClipVersion, Command, Output, Phase, ReplicaInput, Response};
 
 /// An admission is proposed again after this long without a response, because the leader may have changed.

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use xorcast_planner::{Planner, RequestSpec};
+use xorcast_planner::Planner;
 use xorcast_proto::{Accepted, IntactPieces, PhoneId, PlayRequest, PlayTerms, RequestId, RequestSerial, Timestamp};
 
 use super::closes::CloseQueue;
@@ -49,17 +49,6 @@ pub(super) struct Proposal {
     pub(super) retry_at: Timestamp,
     /// The version for which the planner has reserved capacity.
     pub(super) version: Option<ClipVersion>,
-}
-
-pub(super) fn build_request_spec(
-    id: RequestId,
-    version: &ClipVersion,
-    deadline: Timestamp,
-    play: Option<PlayTerms>,
-) -> RequestSpec {
-    let manifest = &version.manifest.payload;
-    let spec = RequestSpec::new(id, version.content, xorcast_coding::hash_encoding(manifest), manifest, deadline);
-    RequestSpec { rendition: version.rendition, play, ..spec }
 }
 
 pub(super) struct ActiveRequest {

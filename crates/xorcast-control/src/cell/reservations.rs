@@ -10,7 +10,7 @@ use xorcast_planner::{HANDOVER_TIME, Planner};
 use xorcast_proto::{PhoneId, RequestId, Timestamp};
 
 use super::context::Context;
-use super::requests::build_request_spec;
+use super::request_spec::build_request_spec;
 use crate::Command;
 
 const COMPARISON_INTERVAL: Duration = Duration::from_millis(500);

@@ -8,7 +8,8 @@ use xorcast_proto::{Acceptance, Accepted, CoordinatorMessage, MAX_OPEN_REQUESTS_
 
 use super::context::Context;
 use super::renewal::renew_acceptance;
-use super::requests::{ACCEPTANCE_GRACE_PERIOD, ActiveRequest, OpenRequests, build_request_spec, get_request_range};
+use super::request_spec::build_request_spec;
+use super::requests::{ACCEPTANCE_GRACE_PERIOD, ActiveRequest, OpenRequests, get_request_range};
 
 /// One planner gives one request new allowances at most this often. Without this limit, a phone could replay an
 /// acceptance for unbounded airtime. A request that returns with its previous allowances does not count.

@@ -9,16 +9,10 @@ use std::time::Duration;
 use xorcast_proto::Timestamp;
 use xorcast_proto::timing::COMMIT_TIMEOUT;
 
+use crate::interface::CommitStatus;
+
 /// A probe counts as committed only if its response precedes the next one.
 const PROBE_INTERVAL: Duration = Duration::from_millis(300);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
-pub(crate) enum CommitStatus {
-    Unknown,
-    Stalled,
-    /// One of the last two probes has committed.
-    Committing,
-}
 
 xorcast_proto::impl_value_enum!(CommitStatus, Unknown);
 

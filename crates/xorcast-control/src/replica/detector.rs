@@ -16,9 +16,10 @@ use std::time::Duration;
 use xorcast_proto::timing::{REPLICA_HEARTBEAT_INTERVAL, REPLICA_TIMEOUT};
 use xorcast_proto::{CellId, ReplicaIndex, Timestamp};
 
-use super::commit_monitor::{CommitMonitor, CommitStatus};
+use super::commit_monitor::CommitMonitor;
 use super::lost_connections::LostConnections;
 use super::planner_tables::{PlannerTable, TableCopy};
+use crate::interface::CommitStatus;
 use crate::{CellInput, ControlConfig, Heartbeat, Output, OwnershipView, PlannerSummary, list_successors};
 
 /// A replica that has just become eligible claims no cell until the others have had this long to report theirs.

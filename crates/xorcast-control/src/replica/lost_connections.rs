@@ -4,20 +4,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use minicbor::{Decode, Encode};
 use xorcast_proto::{PhoneId, ReplicaIndex, Timestamp};
+
+use crate::interface::LostConnectionBatch;
 
 /// Limits the size of a heartbeat, and the rate of the reconnections.
 const MAX_BATCH_SIZE: usize = 64;
-
-/// Every heartbeat from `created_at` on repeats the batch, until all reachable peers have acknowledged one of them.
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
-pub(crate) struct LostConnectionBatch {
-    #[n(0)]
-    created_at: Timestamp,
-    #[n(1)]
-    phones: Vec<PhoneId>,
-}
 
 #[derive(Default)]
 pub(super) struct LostConnections {

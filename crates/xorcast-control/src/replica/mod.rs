@@ -21,14 +21,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use assignments::{AssignmentService, Enrolment, answer_enrolment};
-pub(crate) use commit_monitor::CommitStatus;
 use detector::FailureDetector;
 use evictions::{EvictionQuery, permit_evictions};
 use leader::LeaderDuties;
-pub(crate) use lost_connections::LostConnectionBatch;
 use origin_monitor::OriginMonitor;
 use peer_returns::PeerReturns;
-pub(crate) use planner_tables::{TableChanges, TableRevision};
 use proposals::ProposalQueue;
 use reports::{ReportBatcher, ReportMessage};
 use retirements::RetirementNotifier;

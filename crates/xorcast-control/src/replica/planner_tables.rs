@@ -3,32 +3,10 @@
 
 use std::collections::BTreeMap;
 
-use minicbor::{Decode, Encode};
 use xorcast_proto::{CellId, Timestamp};
 
 use crate::PlannerSummary;
-
-/// One state of a [`PlannerTable`]. Every process starts with the empty table, whose `change_count` is 0.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
-pub(crate) struct TableRevision {
-    /// Identifies the process that owns the table.
-    #[n(0)]
-    started_at: Timestamp,
-    #[n(1)]
-    change_count: u64,
-}
-
-/// Takes a copy that has at least `base_change_count` changes to `revision`.
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
-pub(crate) struct TableChanges {
-    #[n(0)]
-    base_change_count: u64,
-    #[n(1)]
-    revision: TableRevision,
-    /// `None` for a cell that the replica no longer plans.
-    #[n(2)]
-    summaries: Vec<(CellId, Option<PlannerSummary>)>,
-}
+use crate::interface::{TableChanges, TableRevision};
 
 /// The cells that this replica plans.
 pub(super) struct PlannerTable {

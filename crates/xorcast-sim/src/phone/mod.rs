@@ -17,11 +17,11 @@ use xorcast_radio::{Bus, RadioEvent, Station};
 use xorcast_workload::{EventKind, Outcome, TrafficRecord};
 
 use self::client::Client;
-pub(crate) use self::client::ClientRequest;
 use self::pause::InputBacklog;
 use self::placement::PlacementDriver;
 pub(crate) use self::placement::count_held_pieces;
 use self::process::Process;
+pub(crate) use crate::client_request::ClientRequest;
 use crate::context::{Context, to_seconds};
 use crate::message::{Message, PhoneInput, ReplicaStatus};
 use crate::runtime::Runtime;
