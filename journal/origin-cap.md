@@ -1,6 +1,6 @@
 # One egress cap for several origins
 
-Today's design is in [the last section](#shares-instead-of-one-lease).
+Today's design is in [Shares instead of one lease](#shares-instead-of-one-lease) and [Many origins](#many-origins).
 
 ## Problem
 
@@ -118,3 +118,85 @@ phone's attempts at two origins now both get data. Forty `random` schedules with
 
 **Not done.** `xorcast run` and `simulate` cannot limit an origin's link.
 `status` infers an unreachable origin only from fetches, no longer from fills.
+
+## Many origins
+
+**Problem.** Every large real run, with 12 to 24 origins, left 10 to 25% of the cap unused ([time-account.md](time-account.md)). Three simulated cells of that crowd used 71% of it with twelve origins.
+
+**Cause.** A trace of the claims showed that the shares hardly ever rested. Three things combined:
+
+- The division started from nothing at every review, and gave a priority all that it could send in 50 ms. So one small grant took most shares for one round, and they then idled at its origin.
+- With six or more origins, a review came only every 50 ms. A move needs three: the demand, the release and the claim.
+- The only hysteresis tolerated a deficit of an eighth, and only if it did so at every origin. An eighth of five shares is none.
+
+**Design.** The division starts from the current claims. A share that its origin can use moves only if the other origin is still the more urgent with a sixth of its rates, or four fifths between rescues.
+Rates that deadlines require count in full against lower priorities. An origin reviews its claim at once when a transfer ends or a claim changes, within a token bucket of at most 1,000 messages per second. The votes and their safety argument are unchanged.
+
+Fraction of the cap in `changing_demand.rs`, which keeps 0.4 s of grants open at random origins. 300 grants stand for 100 cells, and 20 for three. The margin alone costs 2 to 4%.
+
+| Division and reviews | 300 grants: 2, 4, 12, 24 origins | 20 grants: 2, 4, 12, 24 origins |
+| --- | --- | --- |
+| Before | 97.8, 95.5, 90.7, 87.6% | 90.6, 81.1, 70.9, 68.8% |
+| Early reviews; a third of the usable rate, half of the required one | 98.0, 97.9, 97.6, 96.1% | 97.2, 96.1, 92.9, 89.1% |
+| A sixth and a quarter | 98.0, 97.9, 97.8, 97.4% | 97.6, 97.0, 94.4, 91.2% |
+| That with 500 messages per second | 98.0, 97.9, 97.8, 96.9% | 97.6, 97.0, 93.5, 84.6% |
+| A tenth and a quarter, which delays a player's grant by up to 0.5 s | 98.0, 97.9, 97.8, 97.5% | 97.6, 97.2, 95.0, 92.0% |
+| **Final** | 98.0, 97.9, 97.8, 97.5% | 97.5, 97.0, 94.8, 91.5% |
+
+The simulator, with `crowd`, 65% suspended, low renditions and seed 36003, on which the divisor was also chosen. One run each; served shares within a point are noise. The cap's use is that of seconds 5 to 60.
+
+| Cells; origins | Cap in use, before and after | Served | Startup p99 |
+| --- | --- | --- | --- |
+| 3; 2 | 94.1, 97.6% | 59.1, 59.6% | 1.8, 1.9 s |
+| 3; 4 | 97.2% after | 59.6% | 2.3 s |
+| 3; 12 | 70.9, 95.4% | 54.8, 58.9% | 6.5, 2.4 s |
+| 3; 12, with early reviews but no hysteresis | 89.4% | 56.4% | 2.9 s |
+| 3; 24, before the backoff below | 49.6, 92.2% | 40.4, 57.2% | 12.6, 5.8 s |
+| 10; 2, with the second row's divisors | 97.8% after | 63.4% | 3.1 s |
+| 10; 12, the same | 95.4% after | 62.9% | 2.9 s |
+
+The 24 origins used to send one at a time, because their pieces of credit exceeded 3% of the cap. That limit now grows from 3% for five origins to 7% for twelve.
+
+**Mistake: early requests fed an overload.** The first version repeated an unanswered claim every 11 ms. Twelve real origins and 2,000 phones on four cores then served 8%, and the origins lost their quorums all the time.
+A share request over HTTPS costs about 350 µs at both ends together, and each one that overlaps another opens a TLS connection. The renewal had the same flaw before: late votes shortened it to 10 ms.
+An early request now waits for the quorum's answers to the previous one, the interval is at least three round trips, and the renewal of many origins at most doubles. Twelve origins with 300 grants:
+
+| Delay each way | Requests per origin and second, without and with the backoff | Cap in use |
+| --- | --- | --- |
+| 10 ms | 276, 228 | 97.3, 96.3% |
+| 25 ms | 369, 280 | 96.1, 96.8% |
+| 80 ms | 530, 280 | 92.0, 92.6% |
+| 180 ms | 1,038, 518 | 68.8, 75.2% |
+
+A renewal that stays at 50 ms sent 0.5% of the cap in the last row. With 20 grants, a delay of 10 ms already costs a quarter of the cap, so the origins of a small venue should be few or close to each other.
+
+**Real processes.** These runs do not confirm the gain. Their machine lost 9 to 25% of its time to its host, and the run's four cores 42% in the one run that measured them. An origin has credit for 20 to 30 ms, and loses the rest of each pause.
+
+Each origin has four capped downloads under a cap of 300 Mbit/s, and one gets SIGKILL at second 0. Means of the six seconds before and after it, one pair per run:
+
+| Origins | Before | Now |
+| --- | --- | --- |
+| Four, each with `--link-mbit-s 100`; the target is 95% | 92.0, 92.4% | 94.8, 94.2%; 94.7, 92.2%; 95.3, 95.6% |
+| Twelve, whose margin leaves 95% | 78.6, 58.6% | 79.9, 83.7%; 79.5, 82.7%; 88.0, 80.6% |
+
+One cell of 500 phones without links, 113 requests, 400 Mbit/s and scale 200, one run each:
+
+| Run | Served | Cap in use, 0 to 40 s | Startup p99 |
+| --- | --- | --- | --- |
+| Simulated, twelve origins | 96.5% | 91% | 1.5 s |
+| Two origins on four cores | 95.6% | 77% | 8.2 s |
+| Twelve on eight cores | 92.0% | 71% | 11.0 s |
+| Twelve on four cores | 92.0% | 52% | 12.2 s |
+
+No request was late. In the last run, `check` found one order after an opt-out, 2 s after a series of the host's stalls. So two real origins also stay below the simulator, for a reason that I did not isolate.
+
+**Rejected without building.**
+
+| Option | Objection |
+| --- | --- |
+| One origin for each cell | A venue of few cells could not use several origins' links |
+| Loans of rates beside fixed shares | A second mechanism with the same delay, and still an idle time for each move |
+| A window of one second that moves with each share, so that an idle share catches up | Bursts, and a new safety argument |
+
+**Not done.** A paused origin cannot catch up, because more credit costs as much margin. The votes cost each origin about 1% of a core for each other origin; one pipelined connection per voter would cut that. A phone's fills still use their own connection, usually to another origin than its fetches.
+I did not find out why the origins of the large run had three connections per running phone.
