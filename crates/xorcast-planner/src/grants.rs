@@ -72,7 +72,7 @@ impl GrantIssuer {
         schedule: &CellSchedule,
         outputs: &mut Vec<PlannerOutput>,
     ) {
-        self.open.remove_stale_relays(now, cell);
+        self.open.replace_stale_relays(now, cell);
         let mut rates = [0.0_f64; 3];
         for work in &schedule.origin_work {
             rates[work.class as usize] = rates[work.class as usize].max(work.get_needed_rate() / HEADROOM);
@@ -345,6 +345,7 @@ impl GrantIssuer {
             deadline,
             request_deadline,
             is_overtaken: false,
+            is_replaced: false,
         });
     }
 }

@@ -32,6 +32,8 @@ pub struct OpenGrant {
     pub request_deadline: Timestamp,
     /// Whether a later and less urgent grant has delivered pieces, so that this one does not wait for the origin.
     pub is_overtaken: bool,
+    /// Whether other relays may be granted its pieces. A busy origin can still send them first, so its result counts.
+    pub is_replaced: bool,
 }
 
 impl OpenGrant {
@@ -40,7 +42,7 @@ impl OpenGrant {
     }
 
     fn is_relaying(&self, cell: &Cell, clip: ClipSlot) -> bool {
-        self.clip == clip && self.work.is_relayed && cell.phones.can_relay(self.phone)
+        self.clip == clip && self.work.is_relayed && !self.is_replaced && cell.phones.can_relay(self.phone)
     }
 
     fn is_expected(&self, now: Timestamp) -> bool {
@@ -76,12 +78,15 @@ impl OpenGrants {
         self.grants.push(grant);
     }
 
-    /// Gives up on the relays that have used half of the requester's time, or whose links have turned out too slow.
-    pub fn remove_stale_relays(&mut self, now: Timestamp, cell: &Cell) {
-        self.grants.retain(|grant| {
-            let has_time = now - grant.issued_at < grant.request_deadline - now;
-            grant.request.is_some() || (has_time && !grant.is_link_too_slow(now, cell))
-        });
+    /// Replaces the relays that have used half of the requester's time, or whose links have turned out too slow.
+    /// Each first gets the usual time of a grant, or every round near a deadline would repeat all grants.
+    pub fn replace_stale_relays(&mut self, now: Timestamp, cell: &Cell) {
+        for grant in self.grants.iter_mut().filter(|grant| grant.request.is_none() && !grant.is_replaced) {
+            let min_time_s = 2.0 * cell.get_link(grant.phone).round_trip.as_secs_f64() + GRANT_TIME_S;
+            let has_time =
+                now.seconds_since(grant.issued_at) < grant.request_deadline.seconds_since(now).max(min_time_s);
+            grant.is_replaced = !has_time || grant.is_link_too_slow(now, cell);
+        }
     }
 
     /// Returns the pieces that each phone has on order in `class` and in more urgent ones.

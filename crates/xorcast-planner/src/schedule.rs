@@ -23,7 +23,7 @@
 use std::borrow::Cow;
 use std::time::Duration;
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use xorcast_admission::time_budget::{FAULT_GAP_S, get_usable_time_s};
 use xorcast_admission::{Conditions, Demand, Envelope, FlowMaxima, Scenario, Work, compute_schedule, group_by_request};
 
@@ -362,8 +362,14 @@ fn list_origin_work(
 }
 
 /// Offers each measured link all that the bus has no time for. The link's window limits the grants, so it carries more
-/// than the share that the schedule counts on. `schedule` and `works` are in deadline order.
-fn add_undeliverable_work<'a>(works: &mut Vec<OriginWork>, schedule: impl Iterator<Item = (&'a Work, &'a Demand)>) {
+/// than the share that the schedule counts on. A link that this saturates is first offered its phone's earlier deadlines,
+/// which would otherwise wait behind the later pieces if the bus fails. `schedule` and `works` are in deadline order.
+fn add_undeliverable_work<'a>(
+    works: &mut Vec<OriginWork>,
+    schedule: impl Iterator<Item = (&'a Work, &'a Demand)> + Clone,
+) {
+    let saturating = schedule.clone().filter(|&pair| pair.0.overflow_count - count_deliverable_overflow(pair) >= 1.0);
+    let saturated_times_s = FxHashMap::from_iter(saturating.map(|(_, demand)| (demand.phone, demand.time_left_s)));
     let (mut position, mut late_count) = (0, 0.0);
     for (work, demand) in schedule {
         let part = Part::from(demand);
@@ -373,7 +379,9 @@ fn add_undeliverable_work<'a>(works: &mut Vec<OriginWork>, schedule: impl Iterat
         let is_displaced =
             late_count >= 1.0 && work.bus_slack < 0.0 && demand.is_link_measured && demand.link_deficit > 0.0;
         late_count += work.overflow_count - deliverable_count;
-        let added_count = if is_displaced { demand.bus_piece_count } else { work.overflow_count } - deliverable_count;
+        let is_earlier = saturated_times_s.get(&demand.phone).is_some_and(|&time_s| demand.time_left_s < time_s);
+        let offered_count = if is_displaced || is_earlier { demand.bus_piece_count } else { work.overflow_count };
+        let added_count = offered_count - deliverable_count;
         if added_count < 1.0 || !demand.is_reachable {
             continue;
         }
@@ -443,6 +451,27 @@ fn list_costly_work(cell: &Cell, demands: &[Demand]) -> impl Iterator<Item = Ori
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// journal/bugs/late-long-plays.md
+    #[test]
+    fn saturated_link_is_offered_the_earlier_deadlines_of_its_phone_first() {
+        let create_demand = |phone, segment| Demand {
+            request: phone,
+            phone,
+            segment,
+            time_left_s: 5.0 + segment as f64,
+            bus_piece_count: 20.0,
+            is_link_measured: true,
+            is_reachable: true,
+            ..Demand::default()
+        };
+        let demands = [create_demand(0, 0), create_demand(1, 0), create_demand(0, 1), create_demand(0, 2)];
+        let (mut schedule, mut works) = ([Work::default(); 4], Vec::new());
+        schedule[2] = Work { overflow_count: 15.0, undeliverable_count: 15.0, ..Work::default() };
+        add_undeliverable_work(&mut works, schedule.iter().zip(&demands));
+        let offers = Vec::from_iter(works.iter().map(|work| (work.part.request, work.part.segment, work.piece_count)));
+        assert_eq!(offers, [(0, 0, 20.0), (0, 1, 15.0)]);
+    }
 
     #[test]
     fn growing_need_after_a_sharer_loss_obliges_the_bus_to_its_request() {
