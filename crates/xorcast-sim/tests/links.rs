@@ -112,11 +112,10 @@ fn slow_link_stays_busy_after_a_fault_of_its_cell() {
 
 /// journal/bugs/slow-links-with-cell-fault.md
 #[test]
-#[should_panic(expected = "known bug: a slow link idles after a cell's fault")]
 fn slow_link_fetches_the_last_pieces_of_a_segment_after_a_fault_of_its_cell() {
     let options = GeneratorOptions::from_seeded_preset(Preset::RandomLinks, 16000197);
     if let Some(report) = test_fault_schedule(&options, true).unwrap() {
-        panic!("known bug: a slow link idles after a cell's fault:\n{report}");
+        panic!("{report}");
     }
 }
 
