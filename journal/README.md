@@ -7,9 +7,10 @@ The testers' scripts that these files mention are not in the repository.
 ## Open
 
 - [A real crowd of 100,000 has late requests, and gets far fewer originals than in the simulator](bugs/full-venue-misses-deadlines.md)
-- [Two venues with long plays have late requests or plays](bugs/late-long-plays.md)
+- [A long play on a slow link is late after its cell's fault](bugs/late-long-plays.md)
 - [A small cell with a long turnaround misses its floor](bugs/turnaround-cell-misses-floor.md)
-- [A very slow link is filled with duplicates, and its request is late](bugs/very-slow-link-receives-duplicates.md)
+- [An idle cell accepts requests during its outage, which their links cannot carry](bugs/idle-cell-misses-its-outage.md)
+- [A request on a slow link is late although its radio is intact](bugs/slow-link-with-intact-radio.md)
 - [Requests are late on a channel that other traffic or unknown phones use](bugs/late-on-slowed-or-unknown-channel.md)
 - [Without a radio, requests on Wi-Fi channels can be late at a saturated origin](bugs/late-requests-on-channels-at-saturated-origin.md)
 - [Without a radio, many clips start late while the origin or a channel is nearly full](bugs/wifi-startup-under-load.md)
@@ -44,6 +45,8 @@ The manual states these, and their tests keep their assertions.
 
 ## Fixed
 
+- [A very slow link was filled with duplicates, and its request was late](bugs/very-slow-link-receives-duplicates.md)
+- [At a saturated origin, the pieces of replaced relays were fetched and never broadcast](bugs/replaced-relays-overload-origin.md)
 - [A play needs the rest of its clip after 18.2 s, and can do worse than a request](bugs/plays-need-last-segment-early.md)
 - [Two plays of an unplaced clip are late behind a small origin](bugs/late-plays-of-unplaced-clip.md)
 - [A delayed publication in one request undid a later takedown](bugs/one-request-publication-undoes-takedown.md)

@@ -21,7 +21,7 @@ The seed fixes the choices, but not the processes' timing, so a failure keeps it
 | Finding | How |
 | --- | --- |
 | [A delayed publication in one request undid a takedown](bugs/one-request-publication-undoes-takedown.md), and [did not say whether it was confirmed](bugs/one-request-publication-hides-confirmation.md) | The second showed in the first record. The first needed a directed trial: the load's clients close a connection that they abandon |
-| On a link below about 0.45 Mbit/s, [a phone fetched from both origins at once](bugs/very-slow-link-receives-duplicates.md): 1.9 MB for a clip of 0.6 MB, and up to 97 s late | `LateRequest`, without any fault. The bytes per link and second showed a saturated link with few useful bytes, and the sequence numbers ruled out retransmissions. Partly fixed |
+| On a link below about 0.45 Mbit/s, [a phone fetched from both origins at once](bugs/very-slow-link-receives-duplicates.md): 1.9 MB for a clip of 0.6 MB, and up to 97 s late | `LateRequest`, without any fault. The bytes per link and second showed a saturated link with few useful bytes, and the sequence numbers ruled out retransmissions. Fixed |
 | A play's refused booking ended the response of an accepted request for the same version | `DroppedRequest`, once in about 40 runs. Fixed |
 | [Late requests on Wi-Fi channels](bugs/late-requests-on-channels-at-saturated-origin.md) | `LateRequest`, `LatePlay` |
 | A restore lost two placement reports that all replicas had confirmed 0.1 s earlier | `PlacementForgotten`. It is by design, and the phones repeated them after 14 s, but the manual did not say so |

@@ -6,7 +6,7 @@ chose relays by their slots, and booked the origin for pieces that no link carri
 ## The measurement
 
 An origin writes each response at once, so the time between its first and last byte is the link's, however long the fetch has queued. The client times reads below TLS, whose records
-hide up to 16 kB. The rate is the median of five samples, and the round trip comes from the handshakes and a request's first report. Both reach the planner in `Status`, so they survive takeovers and moves.
+hide up to 16 kB. The rate is the median of five samples, [preferably timed ones](bugs/very-slow-link-receives-duplicates.md), and the round trip comes from the handshakes and a request's first report. Both reach the planner in `Status`, so they survive takeovers and moves.
 
 Rejected without building: timing grants at the planner, which also measures the origin's queue and is lost at each takeover; and a probe of two pieces by every phone, which would cost
 45,000 phones about 5 s of the reference cap.
@@ -150,11 +150,23 @@ the price 22.5 instead of 26.5. Such a cell has 14 fewer sharers, because distan
 | The same with plays | 120 | 3 |
 
 Those rows used a checker that excused too much. With the repaired one, 9 of 250 new seeds failed; after [further fixes](bugs/slow-links-with-cell-fault.md), 3 of 200 others do, and 24 more have late requests that their links excuse.
-Half of the seeds of every `random` preset now draw links, which no sweep of the other presets has tried.
+Half of the seeds of every `random` preset now draw links, which no sweep of the other presets has covered.
+
+Then 8 of 700 further seeds failed, and were traced with the stored failures. They had [replaced relays](bugs/replaced-relays-overload-origin.md), [a link that served later segments](bugs/late-long-plays.md),
+[an unnoticed outage](bugs/idle-cell-misses-its-outage.md), [a sole holder or an overloaded origin](bugs/slow-link-with-intact-radio.md), or [a link that was saturated throughout](bugs/slow-links-with-cell-fault.md).
+The table has the 200 new seeds from 17003000, with a checker that no longer excuses a radio's loss from before the request. A seed takes about 3 s of CPU time.
+
+| Code | Failed | Late taps, also excused ones | Served |
+| --- | --- | --- | --- |
+| Before | 4 | 163 | 52.5% |
+| A replaced relay's pieces count | 3 | 165 | 52.6% |
+| That, and a saturated link serves earlier deadlines first | 2 | 166 | 52.6% |
+
+Such counts are within the noise, and the target of no failure is missed. The excused taps did not become fewer.
 
 ## Not done
 
 - Fills and posters yield no measurement, and a fill pauses instead of following a rate.
 - A window for each sender that its receivers' reports grow. They only [replace an unheard relay](bugs/relay-with-slow-radio.md).
-- Admission does not add up the relays' links, and the final fetch ignores the rate.
+- Admission does not add up the relays' links.
 - A measurement before the first decision.

@@ -42,9 +42,13 @@ A pause of all sharers within the stall tolerance is no loss, and a handshake co
 | A phone's later request fetched its shortfall ahead of the earlier one | Relays fetch it, unless the link carries both |
 | Suspended apps counted as already lost, so nothing was reserved for a mass opt-out | [The loss applies to running apps](../links.md#the-second-loss-account) |
 
-**Remainder.** 3 of the 200 new seeds from 16003000 fail, with one tap each; none was traced. In 16003155, a request on 0.8 Mbit/s is 16 s late although its radio is intact, which is another cause.
+**Remainder.** About one seed in 200 fails, with one tap. In three traced ones, the product lost little or nothing:
+
+- In 17000161 and 17000375, a phone has three plays, and its link is saturated with the earliest due pieces from the fault on. `check` probably underestimates that remainder: it takes other plays' bytes as due by position instead of by segment, and the cache as spread evenly.
+- In 17000076, a request on 0.5 Mbit/s is 0.02 s late after a slowdown of the bus.
+
 A phone with a round trip of 2 s (15004114) needs four round trips to connect and two to report its first measurement, and has 8 pieces on order meanwhile.
 Connecting at the acceptance, and letting the phone widen its own window, would remove that. [Another cause](first-measurements-overbook-bus.md) needs no fault of the cell.
 
-**Tests** in xorcast-sim. `fault_of_a_cell_makes_no_request_late_on_unequal_links` and `slow_link_stays_busy_after_a_fault_of_its_cell` have four seeds each.
+**Tests** in xorcast-sim. `fault_of_a_cell_makes_no_request_late_on_unequal_links` and `slow_link_stays_busy_after_a_fault_of_its_cell` have four and three seeds, and `slow_link_fetches_the_last_pieces_of_a_segment_after_a_fault_of_its_cell` has [16000197](late-long-plays.md).
 `fault_of_a_cell_makes_no_tap_late_on_a_link_that_barely_suffices` is expected to fail.

@@ -11,6 +11,7 @@ Its first request is therefore decided without its rate.
 
 **Rejected.** Counting on no unmeasured link refused every request that exceeds a slow bus: three tests of the simulator served nothing. A refused phone fetches nothing, so it would never be measured.
 
-**Probable fix.** Hold such a request for up to about a second, and measure the link with a grant for its first pieces, as a prefetch does.
+**Probable fix.** Hold such a request for up to about a second, and measure the link with a grant for its first pieces, as a prefetch does. That grant needs a rescue's priority to pass a saturated origin,
+and a phone with a round trip above about 0.3 s cannot answer within the decision's timeout. Since [the duplicates](very-slow-link-receives-duplicates.md) are gone, this is the main cause of late requests in the fault check without a radio.
 
 **Test.** `slow_phone_without_a_radio_is_refused_or_served_in_time` (xorcast-sim) is expected to fail.

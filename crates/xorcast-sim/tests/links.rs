@@ -144,3 +144,46 @@ fn fault_of_a_cell_makes_no_tap_late_on_a_link_that_barely_suffices() {
     });
     assert!(!has_failed, "known bug: a link that barely suffices after a cell's fault makes a tap late");
 }
+
+/// Returns whether any of `workloads` breaks a promise with one of 8 scenario seeds from its own.
+fn has_failing_seed(workloads: &[Workload]) -> bool {
+    (0..8).any(|offset| {
+        workloads.par_iter().any(|workload| {
+            let mut workload = workload.clone();
+            workload.scenario.seed += offset;
+            let report = xorcast_sim::simulate_without_files(&workload, &Default::default()).unwrap();
+            xorcast_sim::has_schedule_failed(&report, true)
+        })
+    })
+}
+
+fn generate_preset(preset: Preset, seed: u64) -> Workload {
+    let options = GeneratorOptions::from_seeded_preset(preset, seed);
+    generate_workload(&options).unwrap().apply_scale(DEFAULT_SCALE).unwrap()
+}
+
+/// journal/bugs/idle-cell-misses-its-outage.md
+#[test]
+#[should_panic(expected = "known bug: an idle cell does not notice its outage")]
+fn request_during_an_outage_of_an_idle_cell_is_refused_or_served_in_time() {
+    let workloads = [17003081, 17001011].map(|seed| generate_preset(Preset::RandomLinks, seed));
+    assert!(!has_failing_seed(&workloads), "known bug: an idle cell does not notice its outage");
+}
+
+/// journal/bugs/slow-link-with-intact-radio.md
+#[test]
+#[should_panic(expected = "known bug: a slow link is late with an intact radio")]
+fn request_on_a_slow_link_with_an_intact_radio_is_served_in_time() {
+    let seeds = [(Preset::RandomLinks, 17001299), (Preset::RandomLinks, 17001050), (Preset::RandomUnplaced, 17002010)];
+    let workloads = seeds.map(|(preset, seed)| generate_preset(preset, seed));
+    assert!(!has_failing_seed(&workloads), "known bug: a slow link is late with an intact radio");
+}
+
+/// journal/bugs/late-long-plays.md
+#[test]
+#[should_panic(expected = "known bug: a long play is late after its cell's fault")]
+fn long_plays_catch_up_after_a_fault_of_their_cell() {
+    let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/workloads/traced/long-plays-930179");
+    let workload = Workload::load(directory.as_ref(), &[], DEFAULT_SCALE).unwrap();
+    assert!(!has_failing_seed(&[workload]), "known bug: a long play is late after its cell's fault");
+}
