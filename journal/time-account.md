@@ -267,3 +267,8 @@ The run used 16 core-hours, at the code of b1be7ddf. The hosts were worse than e
   I did not change that rule: at the full size its peers have no room either.
 - Commits took 45 to 65 ms, and all replicas saved a snapshot of 55 MB at 14 s.
 - Hosts replay every event 75 ms late, to allow for their clocks. That is most of the "three round trips" of a decision.
+
+### Question: the full size, with the new division of the cap and the new overload control
+
+Neither [the division among many origins](origin-cap.md) nor the queue of admissions has met more than one machine's cells. Do 100,000 phones on five replicas of 4 cores now degrade
+instead of collapsing? The files and the layout are those of the second run above. The 40,000 phones with a power loss are repeated on the last code, for the manual's figures.
