@@ -1,7 +1,6 @@
 //! One line of a playlist (RFC 8216, section 4.1). It keeps its bytes, so a playlist is never serialized again.
 
 use std::borrow::Cow;
-use std::io::Read;
 use std::path::Path;
 
 use super::error::HlsError;
