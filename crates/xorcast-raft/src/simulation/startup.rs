@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use openraft::type_config::TypeConfigExt;
 use tokio::time::sleep;
 use xorcast_archive::Archive;
 use xorcast_proto::ReplicaIndex;
