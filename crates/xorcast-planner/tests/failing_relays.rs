@@ -118,7 +118,9 @@ fn pieces_that_reach_a_relay_after_its_replacement_are_broadcast() {
 #[test]
 fn relay_has_the_usual_time_of_a_grant_even_at_the_deadline() {
     let (mut cell, mut granted_times) = (create_cell_with_slow_requester(), HashMap::new());
-    let outputs = run_without_results(&mut cell, Duration::from_secs(21));
+    // Earlier rounds would spend the allowance for relays.
+    cell.now += Duration::from_millis(19_800);
+    let outputs = run_without_results(&mut cell, Duration::from_secs(3));
     let intervals = outputs.iter().filter_map(|(time, output)| {
         let (_, pieces) = get_relayed_rescue(output)?;
         pieces.iter().filter_map(|&piece| Some(*time - granted_times.insert(piece, *time)?)).min()
