@@ -9,7 +9,8 @@ Such a link cannot replace the bus and the relays in a request's last seconds, s
 | `random-links` 17001299 | 4.8 Mbit/s | 2 s, and 16 s before that fix | A republished clip that only relays fetch. After a stall of the radio, the venue needs up to 1.9 times the origin's cap. Some rescues are granted again within 0.5 s, for an unknown reason |
 | `random-links` 17001050 | 0.17 Mbit/s | 27 s before that fix | Nearly all pieces seem to have one holder. The phone's delivery ratio falls to a third, and its checks of that sender wait on its own link |
 | `random-unplaced` 17002010 | 2 Mbit/s | 1.4 s | Likewise one holder. The bus sends nothing of the last segment for 11 s, and then stops at its last 23 pieces |
+| `random-mixed` 17004005 | 1.4 to 6 Mbit/s | Three plays, one by 17 s at one segment | The cell has four or five sharers, which relay about 30 pieces a second for that play. Admission does not add up the relays' links |
 
-A lying holder would explain the last two, but that was not confirmed.
+A lying holder would explain the second and third, but that was not confirmed.
 
-**Test.** `request_on_a_slow_link_with_an_intact_radio_is_served_in_time` (xorcast-sim) is expected to fail.
+**Test.** `request_on_a_slow_link_with_an_intact_radio_is_served_in_time` (xorcast-sim) has the first three seeds, and is expected to fail.
