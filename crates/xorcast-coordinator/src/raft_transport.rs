@@ -171,7 +171,7 @@ mod tests {
         frozen_messages::assert_decodable::<Request>("TransportRequest");
         frozen_messages::assert_variants_decodable::<Reply>("TransportReply");
         for body in frozen_messages::list_encodings("ReplicaStatistics") {
-            serde_json::from_slice::<crate::monitor::ReplicaStatistics>(&body).unwrap();
+            serde_json::from_slice::<xorcast_diagnostics::ReplicaStatistics>(&body).unwrap();
         }
     }
 }
