@@ -105,6 +105,8 @@ Next, in this order. None is built, because two changes of the controller withou
 3. Make the admission cheap: read a cell's records of a clip from one array, and keep a clip's holders for a while after its last request.
 4. Defer withdrawals and placement reports during a burst.
 
+[overload.md](overload.md) has the outcome of the first three.
+
 ## The gap to 0.4.0
 
 Two reference cells, with their 2,000 phones, on real processes. One run each, on a machine whose other cores were saturated.
