@@ -6,6 +6,7 @@ mod field;
 mod kernel;
 mod locator;
 mod matrix;
+mod operation;
 #[cfg(any(target_arch = "aarch64", target_arch = "x86_64"))]
 mod simd128;
 mod transform;

@@ -11,7 +11,7 @@ use xorcast_proto::{Geometry, MediaType};
 
 use crate::audio_continuity::AudioContinuity;
 use crate::key_frame::{START_CODE_PREFIX, detect_key_frame, detect_recovery_point};
-use crate::segment::Counter;
+use crate::segment_summary::Counter;
 use crate::zero_runs::list_zero_runs;
 use crate::{MAX_DURATION, MAX_PADDING_BYTES, Media, MediaError, ReadOrder, SeekPoints, SegmentSummary, read_range};
 

@@ -10,6 +10,7 @@
 mod allocation;
 mod assignment;
 mod cell_allocation;
+mod clip_allocation;
 mod complete;
 mod coverage;
 mod minimums;
@@ -24,6 +25,7 @@ mod storage;
 pub use allocation::*;
 pub use assignment::*;
 pub use cell_allocation::CellAllocation;
+pub use clip_allocation::*;
 pub use complete::*;
 pub use coverage::*;
 pub use minimums::{MAX_TOP_UP_EXPANSION, TOP_UP_DURATION_S};

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{MAX_CLIP_ID_BYTES, Playback, Timestamp};
+use crate::segment::MAX_PLAYBACK_TIME;
+use crate::{Playback, Timestamp};
 
 /// Limit on the clips in the catalog. Low renditions and posters do not count.
 pub const MAX_CLIP_COUNT: usize = 10_000;
@@ -22,10 +23,10 @@ pub const MAX_SUBTITLE_BYTES: usize = MAX_POSTER_BYTES;
 pub const MAX_TOTAL_SUBTITLE_BYTES: usize = 20_000_000;
 /// RFC 5646 recommends this limit.
 const MAX_LANGUAGE_BYTES: usize = 35;
-/// Limit on a clip's duration, and on the start times of its segments.
-pub const MAX_PLAYBACK_TIME: Duration = Duration::from_hours(1000);
 /// Encoders pad the audio and round to whole frames, so renditions differ by up to this share of the duration plus 1 s.
 const DURATION_TOLERANCE_SHARE: f64 = 0.02;
+/// Limit on the UTF-8 length of a clip ID.
+pub const MAX_CLIP_ID_BYTES: usize = 255;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
 pub enum ClipError {

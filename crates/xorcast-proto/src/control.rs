@@ -12,6 +12,7 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use strum::IntoStaticStr;
 
+use crate::report::RefusalReason;
 use crate::{
     Acceptance, AssignmentEntry, CatalogMessage, CatalogRequest, CellId, ContentId, Epoch, FillGrant, Grant,
     GrantSerial, Holding, Manifest, MediaType, PerSegment, PhoneId, PieceIndex, PieceSet, RequestReport, RequestSerial,
@@ -26,8 +27,6 @@ pub const MAX_OFFERS_PER_PHONE: usize = 64;
 pub const MAX_OFFERS_PER_STATUS: usize = 2 * MAX_OFFERS_PER_PHONE;
 /// A phone keeps the newest this many pieces that it fetched for clips that it has not requested.
 pub const RELAY_BUFFER_PIECES: usize = 256;
-/// Limit on the UTF-8 length of a clip ID.
-pub const MAX_CLIP_ID_BYTES: usize = 255;
 
 /// Returns whether one phone may download, or keep, clips with these `source_piece_counts` at the same time.
 /// The limit is the size of 8.5 typical clips, and a larger clip counts as a typical one.
@@ -642,24 +641,6 @@ pub struct Accepted {
     pub admitted_deficit: u32,
 }
 
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, thiserror::Error, strum::FromRepr,
-)]
-pub enum RefusalReason {
-    #[error("the clip is not in the catalog")]
-    UnknownClip,
-    #[error("the cell cannot deliver the clip before the deadline")]
-    Overloaded,
-    #[error("the phone's open requests are at their limit in count or in bytes")]
-    TooManyRequests,
-    #[error("no coordinator majority or no origin with the clip is reachable, or an operator has paused admission")]
-    Unavailable,
-    #[error("the match is closed")]
-    Closed,
-    #[error("the phone has exceeded its limit on requests per second")]
-    RateLimited,
-}
-
 crate::impl_value_enum!(RefusalReason, Unavailable);
 
 /// Limit on [`Progress::overlapping_rounds`]. Orders reach the radio one round early, so few overlap.
@@ -702,36 +683,6 @@ pub struct SegmentProgress {
 impl Progress {
     pub fn sum_deficits(&self) -> u32 {
         self.segments.iter().fold(0, |sum, segment| sum.saturating_add(segment.deficit))
-    }
-}
-
-/// Useful symbol bytes of one request, by source. Padding is not useful, so they add up to the clip's size.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-pub struct SourceBytes {
-    #[n(0)]
-    pub cache: u64,
-    #[n(1)]
-    pub origin: u64,
-    /// From frames that combine two or more clips.
-    #[n(2)]
-    pub xor: u64,
-    /// From all other frames.
-    #[n(3)]
-    pub plain: u64,
-}
-
-impl SourceBytes {
-    /// Returns counts in the same proportions whose sum is `total_bytes`, unless all are 0.
-    pub fn scale_to_total(self, total_bytes: u64) -> Self {
-        let counts = [self.cache, self.origin, self.xor, self.plain].map(u128::from);
-        let (mut remaining_count, mut remaining_bytes) = (counts.iter().sum::<u128>(), total_bytes);
-        let [cache, origin, xor, plain] = counts.map(|count| {
-            let byte_count = (count * u128::from(remaining_bytes) / remaining_count.max(1)) as u64;
-            remaining_count -= count;
-            remaining_bytes -= byte_count;
-            byte_count
-        });
-        Self { cache, origin, xor, plain }
     }
 }
 

@@ -1,9 +1,11 @@
 //! Statements that the coordinator signs and the origin honors.
 
+use std::time::Duration;
+
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::{ContentId, GrantSerial, Hash, PerSegment, PhoneId, Rendition, RequestId, Signed, Timestamp};
+use crate::{ContentId, GrantSerial, Hash, PerSegment, PhoneId, Rendition, RequestId, Segment, Signed, Timestamp};
 
 /// Limit on the pieces of one prefetch: 3.4 s of a typical clip.
 pub const MAX_PREFETCH_PIECES: u32 = 128;
@@ -126,4 +128,23 @@ pub struct PrefetchGrant {
     /// The source piece count of each segment.
     #[cbor(n(3), with = "crate::cbor::array_vec")]
     pub segment_piece_counts: PerSegment<u32>,
+}
+
+impl Acceptance {
+    /// Like [`PlayTerms::list_segment_delays`]. No segment of a request has a delay.
+    pub fn list_segment_delays(&self, segments: &[Segment]) -> PerSegment<Option<Duration>> {
+        match self.play {
+            Some(play) => play.list_segment_delays(segments),
+            None => segments.iter().map(|_| Some(Duration::ZERO)).collect(),
+        }
+    }
+
+    pub fn get_span(&self) -> Duration {
+        self.play.map_or(Duration::ZERO, |play| play.span)
+    }
+
+    /// Returns the deadline of the last segment.
+    pub fn get_last_deadline(&self) -> Timestamp {
+        self.deadline + self.get_span()
+    }
 }

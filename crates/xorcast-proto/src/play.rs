@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 
-use crate::{Acceptance, ContentId, Hash, MAX_PLAYBACK_TIME, PerSegment, Segment, Timestamp};
+use crate::{ContentId, Hash, MAX_PLAYBACK_TIME, PerSegment, Segment};
 
 /// Makes a [`crate::PhoneMessage::Request`] a play.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
@@ -66,25 +66,6 @@ impl PlayTerms {
 /// Release 0.3.0 stored any start time.
 fn get_delay(segment: &Segment, position: Duration) -> Duration {
     segment.start_time.min(MAX_PLAYBACK_TIME).saturating_sub(position)
-}
-
-impl Acceptance {
-    /// Like [`PlayTerms::list_segment_delays`]. No segment of a request has a delay.
-    pub fn list_segment_delays(&self, segments: &[Segment]) -> PerSegment<Option<Duration>> {
-        match self.play {
-            Some(play) => play.list_segment_delays(segments),
-            None => segments.iter().map(|_| Some(Duration::ZERO)).collect(),
-        }
-    }
-
-    pub fn get_span(&self) -> Duration {
-        self.play.map_or(Duration::ZERO, |play| play.span)
-    }
-
-    /// Returns the deadline of the last segment.
-    pub fn get_last_deadline(&self) -> Timestamp {
-        self.deadline + self.get_span()
-    }
 }
 
 #[cfg(test)]

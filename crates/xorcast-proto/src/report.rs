@@ -9,7 +9,7 @@ use std::time::Duration;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::{CellId, RefusalReason, Rendition, RequestSerial, SourceBytes};
+use crate::{CellId, Rendition, RequestSerial};
 
 /// Limit on the reports of one message.
 pub const MAX_REQUEST_REPORTS: usize = 32;
@@ -236,6 +236,54 @@ impl DurationHistogram {
 
 fn add_map<K: Copy + Ord>(totals: &mut BTreeMap<K, u64>, counts: &BTreeMap<K, u64>) {
     counts.iter().for_each(|(&key, count)| *totals.entry(key).or_default() += count);
+}
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, thiserror::Error, strum::FromRepr,
+)]
+pub enum RefusalReason {
+    #[error("the clip is not in the catalog")]
+    UnknownClip,
+    #[error("the cell cannot deliver the clip before the deadline")]
+    Overloaded,
+    #[error("the phone's open requests are at their limit in count or in bytes")]
+    TooManyRequests,
+    #[error("no coordinator majority or no origin with the clip is reachable, or an operator has paused admission")]
+    Unavailable,
+    #[error("the match is closed")]
+    Closed,
+    #[error("the phone has exceeded its limit on requests per second")]
+    RateLimited,
+}
+
+/// Useful symbol bytes of one request, by source. Padding is not useful, so they add up to the clip's size.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct SourceBytes {
+    #[n(0)]
+    pub cache: u64,
+    #[n(1)]
+    pub origin: u64,
+    /// From frames that combine two or more clips.
+    #[n(2)]
+    pub xor: u64,
+    /// From all other frames.
+    #[n(3)]
+    pub plain: u64,
+}
+
+impl SourceBytes {
+    /// Returns counts in the same proportions whose sum is `total_bytes`, unless all are 0.
+    pub fn scale_to_total(self, total_bytes: u64) -> Self {
+        let counts = [self.cache, self.origin, self.xor, self.plain].map(u128::from);
+        let (mut remaining_count, mut remaining_bytes) = (counts.iter().sum::<u128>(), total_bytes);
+        let [cache, origin, xor, plain] = counts.map(|count| {
+            let byte_count = (count * u128::from(remaining_bytes) / remaining_count.max(1)) as u64;
+            remaining_count -= count;
+            remaining_bytes -= byte_count;
+            byte_count
+        });
+        Self { cache, origin, xor, plain }
+    }
 }
 
 #[cfg(test)]

@@ -26,6 +26,8 @@ pub const SEGMENT_END_TIMES: [Duration; 4] = [
 
 /// Each later segment ends at least this many times as late as it starts (journal/streaming.md).
 const MIN_SEGMENT_RATIO: f64 = 1.4;
+/// Limit on a clip's duration, and on the start times of its segments.
+pub const MAX_PLAYBACK_TIME: Duration = Duration::from_hours(1000);
 
 /// Returns the playback time that each segment but the last completes. After [`SEGMENT_END_TIMES`], they grow
 /// geometrically up to `duration`, so that a play needs each segment at the same multiple of its playback rate.

@@ -6,7 +6,7 @@
 use bytemuck::{Pod, cast};
 use reed_solomon_simd::engine::{GF_MODULUS, tables};
 
-use super::backend::{Block, Operation, add_blocks, add_derivative};
+use super::operation::{Block, Operation, add_blocks, add_derivative};
 
 /// Indexed by the nibble's position and value. Each entry has `N` vectors.
 pub type NibbleTable<V, const N: usize> = [[[V; N]; 16]; 4];

@@ -4,7 +4,8 @@ use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
 
-use super::backend::{Backend, Block, Operation};
+use super::backend::Backend;
+use super::operation::{Block, Operation};
 
 const BLOCK_BYTES: usize = size_of::<Block>();
 /// The target size of a matrix. See journal/reed-solomon.md.

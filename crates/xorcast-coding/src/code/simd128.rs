@@ -3,8 +3,8 @@
 use std::sync::LazyLock;
 
 use self::instructions::{Vector, look_up_high_nibbles, look_up_low_nibbles, xor_vectors};
-use super::backend::{Block, Operation};
 use super::kernel::{NibbleTable, build_shuffle_table, look_up_constant, run_generic};
+use super::operation::{Block, Operation};
 
 #[cfg(target_arch = "aarch64")]
 mod instructions {

@@ -14,9 +14,9 @@ use std::ops::Range;
 use xorcast_proto::{Manifest, PieceIndex};
 
 use super::Coder;
-use super::backend::Operation;
 use super::field::{Factor, multiply_differences};
 use super::matrix::split_columns;
+use super::operation::Operation;
 
 #[derive(Clone, Copy)]
 pub(super) struct Shape {

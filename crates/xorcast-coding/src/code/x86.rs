@@ -5,8 +5,8 @@ use std::sync::LazyLock;
 
 use bytemuck::cast;
 
-use super::backend::{Block, Operation};
 use super::kernel::{NibbleTable, build_shuffle_table, build_table, look_up_constant, run_generic};
+use super::operation::{Block, Operation};
 
 /// A [`Block`] in registers.
 type Vectors = [__m256i; 2];

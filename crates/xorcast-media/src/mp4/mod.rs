@@ -320,3 +320,11 @@ fn find_index_end(index: &Sidx, index_end: u64, size_bytes: u64) -> Result<u64, 
         end => Ok(end),
     }
 }
+
+pub(crate) fn ignore_parse_error<T>(result: Result<Option<T>, MediaError>) -> Result<Option<T>, MediaError> {
+    match result {
+        Err(error @ (MediaError::Read(_) | MediaError::Mp4(Mp4Error::ZeroedSamples { .. }))) => Err(error),
+        // `check_segment` decides what else is damage.
+        result => Ok(result.ok().flatten()),
+    }
+}

@@ -9,7 +9,8 @@ use super::boxes::{Container, decode_box};
 use super::fragment::read_fragment;
 use super::recorder::SampleRecorder;
 use super::{Movie, Mp4Error, Trailer, find_index_end, read_body, read_header};
-use crate::segment::{Counter, ignore_parse_error};
+use crate::mp4::ignore_parse_error;
+use crate::segment_summary::Counter;
 use crate::{MediaError, ReadOrder, SegmentRole, SegmentSummary};
 
 pub(crate) fn check_segment_boxes(
