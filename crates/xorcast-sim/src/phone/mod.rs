@@ -106,6 +106,13 @@ impl PhoneNode {
             0 => self.start_process(now, bus, runtime),
             _ => self.attach_radio(now, station.unwrap_or_default(), bus, runtime),
         }
+        // The timer has stayed in the previous cell, and without a radio no event schedules it again.
+        if self.scheduled_timeout.is_none()
+            && self.pause_backlog.is_none()
+            && runtime.context.parameters.bus_mbit_s == 0.0
+        {
+            self.handle_timeouts(now, runtime);
+        }
     }
 
     pub fn get_radio_cell(&self) -> Option<CellId> {
