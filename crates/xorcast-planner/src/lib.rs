@@ -22,6 +22,7 @@ mod open_grants;
 mod pairing;
 mod phones;
 mod planner;
+mod playback_precedence;
 mod plays;
 mod pricing;
 mod prober;

@@ -133,3 +133,52 @@ fn low_renditions_start_within_a_second_at_a_saturated_origin() {
     let startup_p99_s = simulate_schedule(&options).unwrap().figures.startup_p99_s;
     assert!(startup_p99_s <= 1.0, "known bug: slow startup without a radio: p99 {startup_p99_s} s");
 }
+
+/// Without their precedence, 57% of the requests start within 1 s.
+#[test]
+fn first_segments_precede_earlier_deadlines_at_a_saturated_origin() {
+    let options =
+        GeneratorOptions { cell_count: 1, origin_mbit_s: Some(250.0), ..GeneratorOptions::from_preset(Preset::Wifi) };
+    let report = simulate_schedule(&options).unwrap();
+    assert!(report.has_passed() && report.figures.started_share >= 0.85, "{report}");
+}
+
+#[test]
+#[should_panic(expected = "known bug: slow startup without a radio")]
+fn plays_start_within_a_second_at_a_saturated_origin() {
+    let preset = GeneratorOptions::from_preset(Preset::Wifi);
+    let options = GeneratorOptions { cell_count: 1, origin_mbit_s: Some(250.0), play_share: 0.5, ..preset };
+    let share = simulate_schedule(&options).unwrap().figures.plays.watched_share;
+    assert!(share >= 0.98, "known bug: slow startup without a radio: {share} of the plays are watched");
+}
+
+/// Returns the faults of `seed`, with low renditions of long clips that need about twice the origin's cap.
+fn build_saturated_origin(seed: u64) -> GeneratorOptions {
+    GeneratorOptions {
+        bus_mbit_s: 0.0,
+        min_clip_mb: 120.0,
+        max_clip_mb: 300.0,
+        low_rendition_ratio: 0.125,
+        play_share: 0.0,
+        unknown_channel_share: 0.0,
+        contended_share: 0.0,
+        channel_mbit_s: 100.0,
+        origin_mbit_s: Some(300.0),
+        ..GeneratorOptions::from_seeded_preset(Preset::RandomChannels, seed)
+    }
+}
+
+#[test]
+fn phone_that_changes_its_cell_without_a_radio_keeps_its_timers() {
+    let report = simulate_schedule(&build_saturated_origin(214)).unwrap();
+    assert_eq!(report.count_violations(Promise::NoSilentDrop), 0, "{report}");
+}
+
+#[test]
+#[should_panic(expected = "known bug: late at a saturated origin")]
+fn saturated_origin_makes_no_request_late_on_a_channel() {
+    let has_failed = [203, 1007, 1049, 1079]
+        .into_par_iter()
+        .any(|seed| test_fault_schedule(&build_saturated_origin(seed), true).unwrap().is_some());
+    assert!(!has_failed, "known bug: late at a saturated origin");
+}
