@@ -90,7 +90,7 @@ fn claim_roams_with_its_phone_and_an_unknown_channel_is_served() {
 
 #[test]
 fn random_schedules_on_channels_keep_the_promises() {
-    [1, 3, 4, 6].into_par_iter().for_each(|seed| {
+    [1, 3, 4, 6, 138].into_par_iter().for_each(|seed| {
         let options = GeneratorOptions::from_seeded_preset(Preset::RandomChannels, seed);
         if let Some(report) = test_fault_schedule(&options, true).unwrap() {
             panic!("seed {seed}:\n{report}");
@@ -119,7 +119,7 @@ fn phones_that_do_not_report_their_channel_make_no_request_late() {
 #[test]
 #[should_panic(expected = "known bug: late on a channel")]
 fn play_on_a_contended_channel_is_on_time() {
-    let options = GeneratorOptions::from_seeded_preset(Preset::RandomChannels, 138);
+    let options = GeneratorOptions::from_seeded_preset(Preset::RandomChannels, 113);
     if let Some(report) = test_fault_schedule(&options, true).unwrap() {
         panic!("known bug: late on a channel:\n{report}");
     }
