@@ -34,7 +34,7 @@ The origin ledger holds one total per cell, which a successor has to estimate an
 the same deadline test for any number of cells. A stale claim only overstates. An admission carries the fresh claims of its own cell's requests on the channel, so the reports, which need a change of 0.5 s of airtime, matter only to other cells.
 
 **No reserve covers roaming with originals.** Two originals that have started within 4.75 s of each other need more than 20 s on one channel of 100 Mbit/s. Reserving for that refuses every original. The reserve is therefore
-`tolerated_moving_share` of the rate and the time for takeovers, about 4 s, which holds two or three low renditions. `check` runs an ideal schedule to tell an impossible deadline from a missed one.
+`tolerated_moving_share` of the rate and the time for takeovers, about 4 s, which holds two or three low renditions. `check` runs an ideal schedule with the whole deadline to tell an impossible deadline from a missed one. A miss explains one late request, and only if the conditions at the admission do not already cause it.
 
 ## Measuring the rate
 
@@ -48,7 +48,46 @@ the same deadline test for any number of cells. A stale claim only overstates. A
 The first version raised the estimate by 25% with each faster report. A real rate limiter passes a chunk as one burst, so on real processes the estimate kept returning to the configured rate: with three of four channels halved, 6 of 33 downloads were
 late. A report above 1.5 times the configured rate now raises it by 2%, and admission uses the lowest estimate of 8 s. A channel with one download at a time is never measured; its phones' links are.
 
-## Results
+## Startup
+
+**Where slow starts waited.** With the target's network, 43% of the requests miss the cache, and need 1.05 to 1.12 times the origin's cap. The backlog reaches about 10 s of the cap. Deadline grants then took all of it in deadline order, so nearly
+every miss of the last 40 s waited 10 s for its *first* segment. With a faster origin, 15% of the misses waited on their channel instead.
+
+**Roofline.** Players need 30% of a clip of 60 s before its deadline. The other 70% can wait 14.85 s, which holds a backlog of 13 s of the cap, against the 11.9 s that admission books. So every accepted request can start in time. The
+played share is limited by bytes: the cap is fully used from about 20 s on, and a load above 1.11 must be refused in part.
+
+[playback_precedence.rs](../crates/xorcast-planner/src/playback_precedence.rs) ranks those segments by their playback time. The first two figures are for seeds 1 to 3 with `--cells 4`; the last counts the failed seeds of `random-channels` from 100 on, whose clips are short.
+
+| Option | Started, % | p99, s | Failed seeds |
+| --- | --- | --- | --- |
+| Before | 75.8 | 12.0 | 9 of 60 |
+| Every early segment is a rescue grant with its playback time | 94.7 | 11.3 | |
+| A link's window counts only the grants that rank earlier; a channel needs no slack; wider preemptible windows | 98.5 | 0.20 | 38 of 60 |
+| Granted just in time, within windows of 0.4 s | 98.4 | 0.19 | 39 of 60 |
+| The same, only with 4 s of slack on the channel | 85.3 | 11.4 | 9 of 30 |
+| Only for requests with at most 40% of early pieces, and only below 80% of the cap | 97.5 | 4.4 | |
+| **The same, while the booked rate and the early pieces fit the cap** | 98.4 | 0.19 | 5 of 40 |
+
+All of a short clip is early, so in an overloaded venue new requests took the whole cap from older ones. Plays have no precedence: with it, 7 of 16 seeds with long clips failed instead of 2. With long clips at twice the cap, seeds 1000 to 1089
+had 47 late requests in 20 seeds before, and 36 in 14 after; that includes other changes of the same day. Seeds 200 to 239 got worse, from 1 failed seed to 4 or 5 ([bug](bugs/late-requests-on-channels-at-saturated-origin.md)).
+
+Wrong guesses: that duplicate grants made requests late (38 failed seeds became 32), and that waiting fetches lost their booking (no change). Booking 90% of the cap for low renditions played 0.4 points more, and was dropped because it spends the headroom.
+
+### Results with precedence
+
+Simulated with `--cells 4` and the options of the next section, on seeds 37001 and up. The origin's cap is scaled to the phones.
+
+| Network | Seeds | Target | Result | Late |
+| --- | --- | --- | --- | --- |
+| Low renditions, 20 cells | 1 | 99% play, p99 1 s | 100.0% play, 99.8% start within 1 s, p99 0.19 s | 0 |
+| Low renditions | 6 | | 96.7 to 99.9% play, 98.8% in all; p99 0.2 s in four seeds, 5.5 and 8.7 s in the two that refuse the most | 0 |
+| 200 phones per 100 Mbit/s, originals | 3 | 35% | 36.9% served; p99 2.3 s instead of 8.8 s | 3, as before |
+| 40 phones per 100 Mbit/s | 3 | 52% | 58.8% | 4, and 4 before |
+| 40 phones per 200 Mbit/s | 3 | 85% | 89.6% | 0 |
+
+`check` excuses 3 of those 7. The sweep and the real processes were not measured again.
+
+## Results before precedence
 
 The simulator ran `xorcast workload generate --preset wifi --seed SEED` with the options below, on seeds that no tuning used. In that preset, 20% of the phones roam.
 
@@ -60,7 +99,7 @@ The simulator ran `xorcast workload generate --preset wifi --seed SEED` with the
 | 40 phones per 100 Mbit/s | Those and `--channel-size 40` | 9101 to 9103 | 52% | 58.9, 59.5 and 55.9% | 3 |
 | 40 phones per 200 Mbit/s | Those and `--channel-mbit-s 200` | 9101 to 9103 | 85% | 88.7, 89.1 and 87.3% | 1 |
 
-The six late requests took up to 23.2 s. The counts are raw. `check` attributes them to a phone that roamed into a full channel with an open original. The startup is a [known issue](bugs/wifi-startup-under-load.md).
+The six late requests took up to 23.2 s. The counts are raw. The first version of `check` attributed them to a phone that roamed into a full channel with an open original. The startup is a [known issue](bugs/wifi-startup-under-load.md).
 
 **Real processes.** `xorcast run` put 300 phones behind three shared links of 50 Mbit/s, without a radio process:
 

@@ -1,6 +1,6 @@
 # Without a radio, requests on Wi-Fi channels can be late at a saturated origin
 
-State: open. No test shows it, because it needs minutes on real processes, and appears in some runs only.
+State: open. `saturated_origin_makes_no_request_late_on_a_channel` (xorcast-sim) is expected to fail.
 
 The [fault check](../fault-check.md) found this without any fault of a server:
 
@@ -12,4 +12,6 @@ The venue has 5 channels of 9 Mbit/s with 8 phones each, clips of 3.6 MB, and an
 were late, by 0.9 to 7.8 s. They were made within 12 s of each other. The two latest were on links of about 7 Mbit/s, and got almost nothing for their first 12 s. Two other seeds had no late request among 641.
 The run shared its cores with builds, at a higher priority, and its timers had one stall.
 
-**Cause.** Unknown. The origin serves by deadline, and so may start a transfer too late whose phone's link is slower than its channel.
+In the simulator, low renditions of long clips at twice the cap make [14 of 90 seeds](../channels.md#startup) late, mostly by under 2 s. That test's seed 203 has no fault, and was on time before first segments had precedence.
+
+**Cause.** Not proven. In seed 203, the backlog is 10 s of the cap, but rescue grants wait 11 s. The origin computes a channel's latest start from the granted pieces only, so it may start a full channel too late. It also serves by deadline, and so may start a transfer too late whose phone's link is slower than its channel.
