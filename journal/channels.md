@@ -56,7 +56,7 @@ every miss of the last 40 s waited 10 s for its *first* segment. With a faster o
 **Roofline.** Players need 30% of a clip of 60 s before its deadline. The other 70% can wait 14.85 s, which holds a backlog of 13 s of the cap, against the 11.9 s that admission books. So every accepted request can start in time. The
 played share is limited by bytes: the cap is fully used from about 20 s on, and a load above 1.11 must be refused in part.
 
-[playback_precedence.rs](../crates/xorcast-planner/src/playback_precedence.rs) ranks those segments by their playback time. The first two figures are for seeds 1 to 3 with `--cells 4`; the last counts the failed seeds of `random-channels` from 100 on, whose clips are short.
+[playback-precedence.patch](playback-precedence.patch) ranks those segments by their playback time. The first two figures are for seeds 1 to 3 with `--cells 4`; the last counts the failed seeds of `random-channels` from 100 on, whose clips are short.
 
 | Option | Started, % | p99, s | Failed seeds |
 | --- | --- | --- | --- |
@@ -73,7 +73,23 @@ had 47 late requests in 20 seeds before, and 36 in 14 after; that includes other
 
 Wrong guesses: that duplicate grants made requests late (38 failed seeds became 32), and that waiting fetches lost their booking (no change). Booking 90% of the cap for low renditions played 0.4 points more, and was dropped because it spends the headroom.
 
-### Results with precedence
+### Rejected: it trades the deadline
+
+Those sweeps mixed several changes, so one executable then ran with and without the precedence alone, on 150 new seeds:
+
+```sh
+xorcast workload stress --preset random-channels --bus-mbit-s 0 --min-clip-mb 120 --max-clip-mb 300 --low-rendition-ratio 0.125 --play-share 0 \
+    --unknown-channel-share 0 --contended-share 0 --channel-mbit-s 100 --origin-mbit-s 300 --seed 46000 --count 150
+```
+
+| | Started within 1 s | Played | Failed seeds | Late requests |
+| --- | --- | --- | --- | --- |
+| Without | 32.0% | 60.9% | 18 | 47 |
+| With | 53.7% | 60.5% | **29** | **84** |
+
+Most of the further ones are late by under a second. The deadline is a promise and the startup a target, so the precedence was removed again. It can return once the origin can go back to deadline order at any moment.
+
+### Results with the patch
 
 Simulated with `--cells 4` and the options of the next section, on seeds 37001 and up. The origin's cap is scaled to the phones.
 
@@ -87,7 +103,7 @@ Simulated with `--cells 4` and the options of the next section, on seeds 37001 a
 
 `check` excuses 3 of those 7. The sweep and the real processes were not measured again.
 
-## Results before precedence
+## Results
 
 The simulator ran `xorcast workload generate --preset wifi --seed SEED` with the options below, on seeds that no tuning used. In that preset, 20% of the phones roam.
 

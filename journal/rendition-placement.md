@@ -48,7 +48,7 @@ allocation tells admission that load, because the measured arrivals show a burst
 
 ## Open
 
-- **The startup p99 can miss 1 s at a saturated origin** ([bug](bugs/wifi-startup-under-load.md)).
+- **The startup p99 misses 1 s on channels of 100 Mbit/s** ([bug](bugs/wifi-startup-under-load.md)).
 - With a radio, low renditions always get their spread copies first. If they are so large that the bus cannot deliver any, that plays less than no radio does (0% and 7% with originals of 9 GB).
 
 ## `xorcast plan --seats`

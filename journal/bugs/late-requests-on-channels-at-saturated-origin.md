@@ -12,6 +12,6 @@ The venue has 5 channels of 9 Mbit/s with 8 phones each, clips of 3.6 MB, and an
 were late, by 0.9 to 7.8 s. They were made within 12 s of each other. The two latest were on links of about 7 Mbit/s, and got almost nothing for their first 12 s. Two other seeds had no late request among 641.
 The run shared its cores with builds, at a higher priority, and its timers had one stall.
 
-In the simulator, low renditions of long clips at twice the cap make [14 of 90 seeds](../channels.md#startup) late, mostly by under 2 s. That test's seed 203 has no fault, and was on time before first segments had precedence.
+In the simulator, low renditions of long clips at twice the cap make [18 of 150 seeds](../channels.md#rejected-it-trades-the-deadline) late, mostly by under 2 s.
 
-**Cause.** Not proven. In seed 203, the backlog is 10 s of the cap, but rescue grants wait 11 s. The origin computes a channel's latest start from the granted pieces only, so it may start a full channel too late. It also serves by deadline, and so may start a transfer too late whose phone's link is slower than its channel.
+**Cause.** Not proven. With the rejected precedence, seed 203 had a backlog of 10 s of the cap, but its rescue grants waited 11 s. The origin computes a channel's latest start from the granted pieces only, so it may start a full channel too late. It also serves by deadline, and so may start a transfer too late whose phone's link is slower than its channel.

@@ -47,10 +47,6 @@ pub struct Cell {
     long_term_ratio: f64,
     /// For each Wi-Fi channel with little slack, the time until its last tight deadline.
     pub tight_channel_times_s: std::collections::BTreeMap<xorcast_proto::ChannelId, f64>,
-    /// The channels whose claims need their reserve for roaming.
-    pub full_channels: std::collections::BTreeSet<xorcast_proto::ChannelId>,
-    /// The share of the cap that the venue's deadlines need in the worst scenario; infinite during a takeover.
-    pub origin_utilization: f64,
     pub refreshed_at: Timestamp,
     paired_at: Timestamp,
     has_bus: bool,
@@ -74,8 +70,6 @@ impl Cell {
             queue: Vec::new(),
             delivery_ratio: ReceptionSamples::default().estimate_ratio(1.0 - parameters.bus_loss),
             long_term_ratio: 1.0 - parameters.bus_loss,
-            origin_utilization: 0.0,
-            full_channels: Default::default(),
             tight_channel_times_s: Default::default(),
             refreshed_at: Timestamp::default(),
             paired_at: Timestamp::default(),

@@ -12,7 +12,6 @@ use xorcast_proto::{Grant, GrantSerial, Priority, RELAY_BUFFER_PIECES, Timestamp
 use crate::cell::Cell;
 use crate::open_grants::{OpenGrant, OpenGrants};
 use crate::phones::PhoneSlot;
-use crate::playback_precedence::measure_window;
 use crate::relays::{LinkGrade, RelayQuery, has_relay, lacks_fast_relays};
 use crate::request::{Request, RequestSlot};
 use crate::schedule::{
@@ -100,7 +99,6 @@ impl GrantIssuer {
                 deadline_rate * GRANT_TIME_S + f64::from(work.time_left_s < OUTCOME_TIME_S) * MIN_GRANT_PIECES;
             // The pieces that may be open, and those that count against that limit.
             let (window, used_count) = match work.class {
-                Class::Deadline if work.precedes_deadlines => measure_window(cell, &self.open, work),
                 // The link sets the pace, and admission has booked its rate.
                 Class::Deadline if work.is_link_bound => (f64::INFINITY, 0.0),
                 Class::Deadline if work.is_starting_playback => {
@@ -140,7 +138,7 @@ impl GrantIssuer {
                 let (mut work, count) = (*work, if is_probe { 1.0 } else { count });
                 work.is_relayed &= !is_probe;
                 let deferred_count = self.issue_work(now, cell, (&work, due_at), count as usize, outputs);
-                let is_paced = work.class == Class::Deadline && !work.is_link_bound && !work.precedes_deadlines;
+                let is_paced = work.class == Class::Deadline && !work.is_link_bound;
                 self.advance_count += f64::from(is_paced) * (count - deferred_count as f64);
             }
         }
@@ -191,11 +189,7 @@ impl GrantIssuer {
             _ if work.is_link_required || work.class == Class::Deadline => link.get_window(work.class).max(2.0),
             _ => link.get_window(work.class),
         };
-        let open_count = match work.precedes_deadlines {
-            true => self.open.count_preceding_pieces(|other| other == phone),
-            false => self.open.count_phone_pieces(phone, work.class),
-        };
-        let free_count = (window - open_count) as usize;
+        let free_count = (window - self.open.count_phone_pieces(phone, work.class)) as usize;
         let count = if work.is_link_bound { count.min((window / 2.0) as usize) } else { count };
         let min_count = count.min(MIN_GRANT_PIECES.min(window / 2.0).ceil() as usize);
         if free_count >= min_count { count.min(free_count) } else { 0 }
@@ -300,7 +294,6 @@ impl GrantIssuer {
         // The origin serves each priority in the order of these times.
         let expires_at = due_at.clamp(now + PREEMPTIBLE_LIFETIME / 2, now + PREEMPTIBLE_LIFETIME);
         let (priority, deadline) = match work.class {
-            Class::Deadline if work.precedes_deadlines => (Priority::Rescue, due_at),
             // Its link needs the time after the grant for the remaining pieces.
             Class::Deadline if work.is_link_bound && !cell.is_channel_bound(slot, work.time_left_s) => {
                 let (remaining_count, time_left_s) = (cell.requests[slot].sum_remaining(), work.time_left_s.max(0.0));

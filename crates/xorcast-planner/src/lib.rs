@@ -22,7 +22,6 @@ mod open_grants;
 mod pairing;
 mod phones;
 mod planner;
-mod playback_precedence;
 mod plays;
 mod pricing;
 mod prober;

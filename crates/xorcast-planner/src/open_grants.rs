@@ -103,11 +103,6 @@ impl OpenGrants {
         self.count_pieces(|grant| grant.phone == phone && grant.work.class <= class)
     }
 
-    /// Returns the open pieces that precede earlier deadlines, of the phones for which `is_included` is true.
-    pub fn count_preceding_pieces(&self, is_included: impl Fn(PhoneSlot) -> bool) -> f64 {
-        self.count_pieces(|grant| grant.work.precedes_deadlines && is_included(grant.phone))
-    }
-
     /// See [`RelayBuffers::reclaim_relay`].
     pub fn reclaim_relay(&mut self, cell: &mut Cell, query: RelayQuery) -> Option<PhoneSlot> {
         let is_open = |serial| self.grants.iter().any(|grant| grant.serial == serial);

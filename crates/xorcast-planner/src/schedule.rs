@@ -30,8 +30,6 @@ use xorcast_admission::{Conditions, Demand, Envelope, FlowMaxima, Scenario, Work
 use crate::bus_clock::{BusClock, ROUND_DURATION};
 use crate::cell::Cell;
 use crate::obligation::{Obligation, find_bus_obligation};
-use crate::phones::PhoneSlot;
-use crate::playback_precedence::{advance_playback_work, list_preceding_parts};
 use crate::request::RequestSlot;
 use crate::segments::Part;
 use crate::weights::PACING_BACKLOG_SHARE;
@@ -54,7 +52,7 @@ const MAX_PACE_LAG: f64 = 1.6;
 /// A smaller difference of two piece counts is no work.
 const ROUNDING_ERROR: f64 = 1e-6;
 /// The segments that decide when playback starts. They are about 5% of a clip of 60 s.
-pub const STARTUP_SEGMENT_COUNT: usize = 2;
+const STARTUP_SEGMENT_COUNT: usize = 2;
 /// Work is bound by its link from this share of what the link carries in time.
 const LINK_BOUND_SHARE: f64 = 0.95;
 /// A segment that is due sooner than this cannot count on XOR partners.
@@ -99,8 +97,6 @@ pub struct OriginWork {
     pub is_link_bound: bool,
     /// Whether it is booked work that the start of playback waits for. It is issued ahead of the cell's pace.
     pub is_starting_playback: bool,
-    /// Whether it is booked work that ranks by its playback time. See [`crate::playback_precedence`].
-    pub precedes_deadlines: bool,
     /// Time until the origin must have sent them.
     pub time_left_s: f64,
     /// The airtime that relayed pieces need after that.
@@ -121,16 +117,10 @@ impl OriginWork {
             is_link_required: false,
             is_link_bound: false,
             is_starting_playback: false,
-            precedes_deadlines: false,
             time_left_s,
             airtime_s: 0.0,
             total_count: 0.0,
         }
-    }
-
-    /// Turns preemptible work into deadline work that keeps its playback time, and adds nothing to the pace.
-    pub fn precede_deadlines(&mut self) {
-        (self.class, self.precedes_deadlines, self.total_count) = (Class::Deadline, true, 0.0);
     }
 
     /// Returns the constant rate that finishes this and all earlier work of the class in time.
@@ -191,7 +181,7 @@ impl CellSchedule {
         let origin_demands = demands.iter().zip(overflow_counts.clone()).map(add_unconfirmed_pieces);
         let mut origin_work = list_origin_work(conditions, Class::Deadline, origin_demands);
         add_undeliverable_work(&mut origin_work, works.iter().zip(&demands));
-        let link_bound_phones = extend_link_bound_work(cell, &mut origin_work);
+        extend_link_bound_work(cell, &mut origin_work);
         // Larger work, or any at an origin without slack, would delay the cell's grants for earlier deadlines.
         let max_startup_count = f64::from(origin_load == OriginLoad::Slack) * envelope.origin_share_rate * GRANT_TIME_S;
         origin_work.iter_mut().for_each(|work| work.is_starting_playback &= work.piece_count <= max_startup_count);
@@ -203,7 +193,6 @@ impl CellSchedule {
         }
         let mut by_due_time = sort_by_due_time(&by_deadline, gain);
         origin_work.extend(list_early_work(&envelope, clock, &by_due_time));
-        advance_playback_work(cell, &list_preceding_parts(cell, &demands, &link_bound_phones), &mut origin_work);
         if envelope.origin_share_rate > 0.0 {
             origin_work.extend(list_probes(&demands, backlog_share > PACING_BACKLOG_SHARE));
             origin_work.sort_by_key(|work| work.class);
@@ -362,7 +351,6 @@ fn list_origin_work(
                     && overflow_count == 0.0
                     && demand.segment < STARTUP_SEGMENT_COUNT
                     && demand.due_in_s < OUTCOME_TIME_S.min(demand.time_left_s / 2.0),
-                precedes_deadlines: false,
                 time_left_s,
                 airtime_s,
                 total_count,
@@ -409,8 +397,7 @@ fn add_undeliverable_work<'a>(
 /// Marks all direct work of a phone as link-bound if some is, so that its requests use the link in deadline order.
 /// After the loss of a radio, so does that of a link that is unmeasured or needs half of its time, because a takeover
 /// or a busy origin could take the remainder. Direct work with a tight deadline on its channel is link-bound too.
-/// Returns the phones that their own links bind.
-fn extend_link_bound_work(cell: &Cell, works: &mut [OriginWork]) -> FxHashSet<PhoneSlot> {
+fn extend_link_bound_work(cell: &Cell, works: &mut [OriginWork]) {
     let is_bound = |work: &&OriginWork| {
         let request = &cell.requests[work.part.request];
         let is_tight = |rate| 2.0 * request.sum_remaining() > rate * work.time_left_s;
@@ -425,7 +412,6 @@ fn extend_link_bound_work(cell: &Cell, works: &mut [OriginWork]) -> FxHashSet<Ph
         let is_bound = phones.contains(&get_phone(work)) || cell.is_channel_tight(get_phone(work), work.time_left_s);
         work.is_link_bound = is_bound && !work.is_relayed;
     }
-    phones
 }
 
 /// Lists what players need from the origin, and then the rest of what no sharer holds.

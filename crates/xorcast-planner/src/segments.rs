@@ -6,7 +6,7 @@ use crate::bits::{self, BitMatrix};
 use crate::request::RequestSlot;
 
 /// One segment of one request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Part {
     pub request: RequestSlot,
     pub segment: usize,

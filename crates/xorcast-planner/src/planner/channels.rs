@@ -57,7 +57,7 @@ impl Planner {
     }
 
     /// Returns the claims that progress, roaming or a resumption have changed enough to record them in the ledger.
-    /// A silent phone keeps its recorded claim. It also finds the full channels and the tight deadlines.
+    /// A silent phone keeps its recorded claim. It also finds the channels' tight deadlines.
     pub fn take_channel_report(&mut self, now: Timestamp, channels: CommittedChannels) -> ChannelReport {
         let mut report =
             ChannelReport { claims: Vec::new(), refused_counts: std::mem::take(&mut self.channel_refusals) };
@@ -71,10 +71,6 @@ impl Planner {
             let booking = bookings.entry(claim.channel).or_insert_with(|| self.create_booking(BTreeMap::new()));
             booking.claims.insert(request, claim.clone());
         }
-        let is_full = |(channel, booking): &(&ChannelId, &ChannelBooking)| {
-            ledger.find_last_tight_deadline(booking, channels.get_measured_rate(**channel), now).is_some()
-        };
-        self.cell.full_channels = bookings.iter().filter(is_full).map(|(&channel, _)| channel).collect();
         let find_tight_time = |(channel, booking)| {
             let due_at =
                 ledger.find_last_tight_deadline(&booking, channels.get_measured_rate(channel), now + MIN_SLACK);

@@ -57,10 +57,6 @@ impl Planner {
             segment.peak_exposed_count = segment.peak_exposed_count.max(demand.shortfall_after_loss);
         }
         let origin_load = self.admission.get_origin_load();
-        self.cell.origin_utilization = match self.admission.has_inherited_load(now, &self.cell) {
-            true => f64::INFINITY,
-            false => self.admission.utilizations.into_iter().fold(0.0, f64::max),
-        };
         if self.cell.count_plays() == 0 {
             self.cell.plays.discard_backlog();
         } else {
