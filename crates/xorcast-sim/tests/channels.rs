@@ -1,5 +1,8 @@
 //! Service on shared Wi-Fi channels, without a radio.
 
+mod lateness;
+
+use lateness::check_lateness;
 use rayon::prelude::*;
 use xorcast_proto::{CellId, ChannelId};
 use xorcast_sim::{simulate, simulate_schedule, test_fault_schedule};
@@ -102,27 +105,24 @@ fn random_schedules_on_channels_keep_the_promises() {
 #[should_panic(expected = "known bug: late after a roam")]
 fn roam_within_the_capacity_of_a_channel_makes_no_request_late() {
     let options = GeneratorOptions::from_seeded_preset(Preset::RandomChannels, 2);
-    if let Some(report) = test_fault_schedule(&options, true).unwrap() {
-        panic!("known bug: late after a roam:\n{report}");
-    }
+    let report = simulate_schedule(&options).unwrap();
+    assert!(!check_lateness(&report), "known bug: late after a roam:\n{report}");
 }
 
 #[test]
 #[should_panic(expected = "known bug: late on an unknown channel")]
 fn phones_that_do_not_report_their_channel_make_no_request_late() {
     let options = GeneratorOptions::from_seeded_preset(Preset::RandomChannels, 5);
-    if let Some(report) = test_fault_schedule(&options, true).unwrap() {
-        panic!("known bug: late on an unknown channel:\n{report}");
-    }
+    let report = simulate_schedule(&options).unwrap();
+    assert!(!check_lateness(&report), "known bug: late on an unknown channel:\n{report}");
 }
 
 #[test]
 #[should_panic(expected = "known bug: late on a channel")]
 fn play_on_a_contended_channel_is_on_time() {
     let options = GeneratorOptions::from_seeded_preset(Preset::RandomChannels, 113);
-    if let Some(report) = test_fault_schedule(&options, true).unwrap() {
-        panic!("known bug: late on a channel:\n{report}");
-    }
+    let report = simulate_schedule(&options).unwrap();
+    assert!(!check_lateness(&report), "known bug: late on a channel:\n{report}");
 }
 
 #[test]
@@ -179,6 +179,6 @@ fn phone_that_changes_its_cell_without_a_radio_keeps_its_timers() {
 fn saturated_origin_makes_no_request_late_on_a_channel() {
     let has_failed = [203, 1007, 1049, 1079]
         .into_par_iter()
-        .any(|seed| test_fault_schedule(&build_saturated_origin(seed), true).unwrap().is_some());
+        .any(|seed| check_lateness(&simulate_schedule(&build_saturated_origin(seed)).unwrap()));
     assert!(!has_failed, "known bug: late at a saturated origin");
 }

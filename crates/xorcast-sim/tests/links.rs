@@ -1,5 +1,8 @@
 //! The model of a phone's link, and service on unequal links.
 
+mod lateness;
+
+use lateness::check_lateness;
 use rayon::prelude::*;
 use xorcast_proto::Scheme;
 use xorcast_sim::{SimulationOptions, simulate, simulate_schedule, test_fault_schedule};
@@ -83,9 +86,8 @@ fn slow_phone_without_a_radio_is_refused_or_served_in_time() {
         link_sigma: 0.0,
         ..GeneratorOptions::from_preset(Preset::Demo)
     };
-    if let Some(report) = test_fault_schedule(&options, true).unwrap() {
-        panic!("known bug: an unmeasured link is accepted without a radio:\n{report}");
-    }
+    let report = simulate_schedule(&options).unwrap();
+    assert!(!check_lateness(&report), "known bug: an unmeasured link is accepted without a radio:\n{report}");
 }
 
 /// journal/bugs/slow-links-with-cell-fault.md
@@ -129,7 +131,7 @@ fn first_measurements_of_a_cell_make_no_request_late() {
         let mut workload = workload.clone();
         workload.scenario.seed += offset;
         let report = xorcast_sim::simulate_without_files(&workload, &Default::default()).unwrap();
-        xorcast_sim::has_schedule_failed(&report, true)
+        check_lateness(&report)
     });
     assert!(!has_failed, "known bug: the first measurements overbook the bus");
 }
@@ -140,19 +142,19 @@ fn first_measurements_of_a_cell_make_no_request_late() {
 fn fault_of_a_cell_makes_no_tap_late_on_a_link_that_barely_suffices() {
     let has_failed = [15004005, 15004114, 15004115].into_par_iter().any(|seed| {
         let options = GeneratorOptions::from_seeded_preset(Preset::RandomLinks, seed);
-        test_fault_schedule(&options, true).unwrap().is_some()
+        check_lateness(&simulate_schedule(&options).unwrap())
     });
     assert!(!has_failed, "known bug: a link that barely suffices after a cell's fault makes a tap late");
 }
 
-/// Returns whether any of `workloads` breaks a promise with one of 8 scenario seeds from its own.
+/// Returns whether any of `workloads` has a late request or play with one of 8 scenario seeds from its own.
 fn has_failing_seed(workloads: &[Workload]) -> bool {
     (0..8).any(|offset| {
         workloads.par_iter().any(|workload| {
             let mut workload = workload.clone();
             workload.scenario.seed += offset;
             let report = xorcast_sim::simulate_without_files(&workload, &Default::default()).unwrap();
-            xorcast_sim::has_schedule_failed(&report, true)
+            check_lateness(&report)
         })
     })
 }
