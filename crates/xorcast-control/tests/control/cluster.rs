@@ -52,6 +52,8 @@ pub struct Cluster {
     pub confirms_orders: bool,
     /// Whether new requests stay queued.
     pub defers_admissions: bool,
+    /// The wait in the driver's queue that each input of a cell reports.
+    pub input_wait: Duration,
     outputs: [Vec<Output>; 3],
 }
 
@@ -97,6 +99,7 @@ impl Cluster {
             is_log_available: true,
             confirms_orders: false,
             defers_admissions: false,
+            input_wait: Duration::ZERO,
             outputs: Default::default(),
         };
         cluster.nodes = (0..3).map(|index| cluster.create_node(index)).collect();
@@ -233,7 +236,10 @@ impl Cluster {
         }
     }
 
-    fn deliver_output(&mut self, index: usize, output: Output) {
+    fn deliver_output(&mut self, index: usize, mut output: Output) {
+        if let Output::Cell { input, .. } = &mut output {
+            input.add_wait(self.input_wait);
+        }
         let (node, outputs) = (&mut self.nodes[index], &mut self.outputs[index]);
         let state = node.lagging_state.as_ref().unwrap_or(&self.state);
         match output {

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use xorcast_proto::timing::LEASE_DURATION;
 use xorcast_proto::*;
 
@@ -100,6 +102,30 @@ fn end_of_a_lease_stops_orders_without_the_status_and_despite_an_earlier_renewal
     // A phone that consents again needs no further status.
     cluster.phones.iter_mut().for_each(|phone| phone.is_sharing = true);
     assert!(count_orders(&mut cluster, 1000) > 0);
+}
+
+/// Queues a request and then `EndLease` from each of `leaving_phones` while a round is overdue. Returns the phones that
+/// get an order in that round.
+fn list_senders_of_overdue_round(leaving_phones: &[usize]) -> Vec<usize> {
+    let mut cluster = start_busy_cluster();
+    cluster.defers_admissions = true;
+    cluster.now += Duration::from_millis(50);
+    cluster.send_request(0, 2, "clip-1");
+    leaving_phones.iter().for_each(|&phone| cluster.send_to_planner(phone, PhoneMessage::EndLease));
+    // The first step delivers earlier orders and plans the round. The second delivers that round's orders.
+    cluster.advance_ms(10);
+    count_messages(&mut cluster, is_order);
+    cluster.advance_ms(10);
+    assert!(cluster.nodes[0].cells[0].has_queued_request());
+    (1..PHONES_PER_CELL).filter(|&phone| cluster.phones[phone].inbox.iter().any(is_order)).collect()
+}
+
+#[test]
+fn end_of_a_lease_behind_a_queued_request_precedes_the_next_round() {
+    let leaving_phones = list_senders_of_overdue_round(&[]);
+    assert!(!leaving_phones.is_empty());
+    let senders = list_senders_of_overdue_round(&leaving_phones);
+    assert!(senders.iter().all(|phone| !leaving_phones.contains(phone)), "{senders:?} overlaps {leaving_phones:?}");
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! New requests that wait for the CPU time of their admission.
 
+use std::time::Duration;
+
 use xorcast_proto::*;
 
 use crate::cluster::Cluster;
@@ -29,6 +31,26 @@ fn only_the_request_that_has_waited_too_long_is_refused() {
     cluster.advance_ms(100);
     let list_refusals = |phone| Vec::from_iter(cluster.list_decisions(phone).into_iter().map(Result::err));
     assert_eq!([0, 1, 2, 3].map(list_refusals), [[Some(RefusalReason::Overloaded)], [None], [None], [None]]);
+}
+
+/// Returns the deadline of a request that has waited in the driver's queue, and then waits for its admission.
+fn measure_deadline(input_wait: Duration, admission_wait_ms: u64) -> Timestamp {
+    let mut cluster = start_cluster();
+    cluster.input_wait = input_wait;
+    cluster.send_request(0, 1, "clip-0");
+    cluster.advance_ms(admission_wait_ms);
+    assert!(cluster.nodes[0].cells[0].has_queued_request());
+    cluster.defers_admissions = false;
+    cluster.send_request(1, 1, "clip-0");
+    cluster.advance_ms(100);
+    cluster.list_decisions(0).remove(0).unwrap().payload.deadline
+}
+
+#[test]
+fn deadline_counts_from_before_the_waits_for_the_driver_and_the_admission() {
+    let (deadline, input_wait) = (measure_deadline(Duration::ZERO, 10), Duration::from_millis(120));
+    assert_eq!(measure_deadline(Duration::ZERO, 100), deadline);
+    assert_eq!(measure_deadline(input_wait, 100) + input_wait, deadline);
 }
 
 #[test]
