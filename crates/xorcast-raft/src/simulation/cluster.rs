@@ -24,6 +24,8 @@ pub const LOSS_TEXT: &str = "a confirmed write is lost";
 pub const MAX_REPLICA_COUNT: usize = 5;
 /// Writes from this number on are [routine](Application::is_routine).
 pub const FIRST_ROUTINE_WRITE: u64 = 1 << 32;
+/// Writes from this number on also make the application [busy](Application::is_busy) until the next write.
+const FIRST_BUSY_WRITE: u64 = 2 << 32;
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,6 +44,10 @@ impl Application for WriteList {
 
     fn is_routine(&command: &u64) -> bool {
         command >= FIRST_ROUTINE_WRITE
+    }
+
+    fn is_busy(&self) -> bool {
+        self.0.lock().last().is_some_and(|&command| command >= FIRST_BUSY_WRITE)
     }
 
     fn apply_commands(&self, commands: &[u64]) -> Vec<()> {
@@ -112,6 +118,8 @@ pub struct State {
     pub request_counts: BTreeMap<Server, u64>,
     /// The number of the last write that a client has sent.
     pub last_write: u64,
+    /// The share of the writes that are routine and make the application busy.
+    pub routine_share: f64,
     /// The longest state that a replica has confirmed.
     pub confirmed_writes: Vec<u64>,
     /// The last write that each replica has confirmed.
@@ -237,7 +245,11 @@ impl Cluster {
             sleep(Duration::from_millis(fastrand::u64(..600))).await;
             self.lock_state().last_write += 1;
             let write = self.lock_state().last_write;
-            if proposer.commit_command(&write).await.is_none() {
+            let routine_share = self.lock_state().routine_share;
+            // A share of 0 draws no random number, which would change the schedule of every seed.
+            let is_routine = routine_share > 0.0 && fastrand::f64() < routine_share;
+            let command = if is_routine { FIRST_BUSY_WRITE + write } else { write };
+            if proposer.commit_command(&command).await.is_none() {
                 continue;
             }
             let (cluster, process) = (self.clone(), process.clone());
@@ -246,7 +258,7 @@ impl Cluster {
                 timeout(CONFIRMATION_TIMEOUT, process.node.wait_for_confirmation()).await.ok()?;
                 let mut state = cluster.lock_state();
                 state.last_confirmed.insert(index, write);
-                if !writes.contains(&write)
+                if !writes.contains(&command)
                     || writes.iter().zip(&state.confirmed_writes).any(|(own, other)| own != other)
                 {
                     state

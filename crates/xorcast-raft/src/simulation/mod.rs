@@ -32,13 +32,19 @@ enum Defect {
     SkipsAbsentOrigins,
 }
 
-fn run_seed(seed: u64, defect: Option<Defect>, grows: bool) -> Result<scenario::Statistics, String> {
+fn run_seed(
+    seed: u64,
+    defect: Option<Defect>,
+    grows: bool,
+    routine_share: f64,
+) -> Result<scenario::Statistics, String> {
     let mut builder = tokio::runtime::Builder::new_current_thread();
     #[cfg(tokio_unstable)]
     builder.rng_seed(tokio::runtime::RngSeed::from_bytes(&seed.to_le_bytes()));
     let runtime = builder.enable_time().start_paused(true).build().unwrap();
     fastrand::seed(seed);
-    let result = runtime.block_on(AsyncRuntime::scope(seed, scenario::run_scenario(seed, defect, grows)));
+    let result =
+        runtime.block_on(AsyncRuntime::scope(seed, scenario::run_scenario(seed, defect, grows, routine_share)));
     result.map_err(|error| format!("seed {seed}: {error}"))
 }
 
@@ -50,22 +56,30 @@ fn select_seeds(default: Range<u64>) -> Range<u64> {
 
 #[test]
 fn seeded_faults_lose_no_confirmed_write_and_the_cluster_recovers() {
-    check_seeds(0..60, false);
+    check_seeds(0..60, false, &[0.0]);
 }
 
 #[test]
 fn added_replicas_lose_no_confirmed_write_under_faults() {
-    check_seeds(0..24, true);
+    check_seeds(0..24, true, &[0.0]);
 }
 
-fn check_seeds(default: Range<u64>, grows: bool) {
+#[test]
+fn mix_of_routine_and_urgent_writes_loses_no_confirmed_write_under_faults() {
+    let totals = check_seeds(100..160, false, &[0.5, 0.9, 0.99]);
+    assert!(totals["confirmed routine writes"] > 0, "{totals:?}");
+}
+
+/// The seeds use `routine_shares` in rotation. Returns the sums of their statistics.
+fn check_seeds(default: Range<u64>, grows: bool, routine_shares: &[f64]) -> scenario::Statistics {
     if let Ok(filter) = std::env::var("RUST_LOG") {
         let filter: tracing_subscriber::filter::Targets = filter.parse().unwrap();
         let layer = tracing_subscriber::fmt::layer().with_ansi(false).without_time();
         use tracing_subscriber::prelude::*;
         tracing_subscriber::registry().with(layer).with(filter).init();
     }
-    let results: Vec<_> = select_seeds(default).into_par_iter().map(|seed| run_seed(seed, None, grows)).collect();
+    let check_seed = |seed| run_seed(seed, None, grows, routine_shares[seed as usize % routine_shares.len()]);
+    let results: Vec<_> = select_seeds(default).into_par_iter().map(check_seed).collect();
     let mut totals = scenario::Statistics::new();
     for (name, count) in results.iter().flatten().flatten() {
         *totals.entry(name).or_default() += count;
@@ -73,6 +87,7 @@ fn check_seeds(default: Range<u64>, grows: bool) {
     println!("{totals:#?}");
     let errors = Vec::from_iter(results.iter().filter_map(|result| result.as_ref().err()).map(String::as_str));
     assert!(errors.is_empty(), "{} of {} seeds fail:\n{}", errors.len(), results.len(), errors.join("\n"));
+    totals
 }
 
 #[test]
@@ -81,8 +96,9 @@ fn each_broken_recovery_rule_loses_a_confirmed_write() {
     for defect in
         [TrustsRebootedDisks, IgnoresArchivedEntries, KeepsArchiveTimelines, CountsEmptyArchives, SkipsAbsentOrigins]
     {
-        let has_loss =
-            |&seed: &u64| run_seed(seed, Some(defect), false).is_err_and(|error| error.contains(cluster::LOSS_TEXT));
+        let has_loss = |&seed: &u64| {
+            run_seed(seed, Some(defect), false, 0.0).is_err_and(|error| error.contains(cluster::LOSS_TEXT))
+        };
         if std::env::var_os("XORCAST_SEEDS").is_some() {
             println!("{defect:?}: {} seeds show a loss", select_seeds(0..0).into_par_iter().filter(has_loss).count());
         }

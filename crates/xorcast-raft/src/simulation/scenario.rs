@@ -13,7 +13,7 @@ use super::Defect;
 use super::cluster::{Cluster, LOSS_TEXT, MAX_REPLICA_COUNT, ReplicaProcess, Server, WriteList};
 use super::disk::ReplicaDisk;
 use crate::storage::write_pending_backup;
-use crate::{Obstacle, ReplayedLog, select_longest_archive};
+use crate::{Application, Obstacle, ReplayedLog, select_longest_archive};
 
 /// From the end of the faults until the cluster must confirm writes again.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(40);
@@ -36,7 +36,12 @@ pub struct Scenario {
 }
 
 /// With `grows`, the cluster begins with fewer replicas.
-pub async fn run_scenario(seed: u64, defect: Option<Defect>, grows: bool) -> Result<Statistics, String> {
+pub async fn run_scenario(
+    seed: u64,
+    defect: Option<Defect>,
+    grows: bool,
+    routine_share: f64,
+) -> Result<Statistics, String> {
     let mut random = Rng::with_seed(seed);
     let (replica_count, origin_count) = (if random.u8(..3) == 0 { 5 } else { 3 }, random.usize(1..=2));
     let (initial_count, replica_count) = match grows {
@@ -53,10 +58,13 @@ pub async fn run_scenario(seed: u64, defect: Option<Defect>, grows: bool) -> Res
         disk_fault_budget: 0,
         statistics: Statistics::new(),
     };
+    scenario.cluster.lock_state().routine_share = routine_share;
     let result = scenario.run_rounds(replica_count).await;
     scenario.cluster.list_servers().into_iter().for_each(|server| scenario.cluster.crash_server(server));
     let state = scenario.cluster.lock_state();
     scenario.statistics.extend([("abandoned logs", state.abandoned_log_count), ("writes", state.last_write)]);
+    let routine_count = state.confirmed_writes.iter().filter(|&write| WriteList::is_routine(write)).count();
+    scenario.statistics.insert("confirmed routine writes", routine_count as u64);
     scenario.statistics.insert("virtual seconds", scenario.started_at.elapsed().as_secs());
     result.map(|()| scenario.statistics.clone())
 }
