@@ -6,4 +6,6 @@ State: open.
 
 **Cause.** Partly starved hosts and [overloaded replicas](../replica-load.md). The rest is not known.
 
-**Test.** None. Nobody has reproduced it on one machine.
+**Test.** `accepted_requests_are_on_time_with_a_fifth_of_the_cpu_time` in crates/xorcast-sim/tests/planner_cpu.rs is expected to fail. It gives one simulated cell 0.02 cores instead of
+the 0.1 that it needs: 6 of 375 requests are late, and 90% are refused. With 0.025 and 0.015 cores, 1 and 2 are late. The [real replicas](../overload.md) had 0.075 cores per cell, with which the model has no late request,
+so the test may not show their cause. No test shows the unfinished requests, the slow refusals or the orders after an opt-out.
