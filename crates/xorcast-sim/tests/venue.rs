@@ -242,7 +242,6 @@ fn workload_with_two_stalls_passes_and_serves_two_fifths_on_average() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: overloaded workloads miss their target shares")]
 fn workload_with_two_stalls_serves_two_fifths_with_its_own_seed() {
     assert_target_share([load_workload(&format!("stress/{TWO_STALLS_NAME}"))], 0.4);
 }
