@@ -272,3 +272,5 @@ The run used 16 core-hours, at the code of b1be7ddf. The hosts were worse than e
 
 Neither [the division among many origins](origin-cap.md) nor the queue of admissions has met more than one machine's cells. Do 100,000 phones on five replicas of 4 cores now degrade
 instead of collapsing? The files and the layout are those of the second run above. The 40,000 phones with a power loss are repeated on the last code, for the manual's figures.
+
+The run on 4 cores was saturated again, so one further run asks which size an operator needs: do replicas of 8 cores keep the deadline, with a power loss of the leader after the peak?
