@@ -516,3 +516,53 @@ checker on each. All had seeks and low renditions.
 | Outage tests of 3f0f300 | Equally exact, for a less conservative model: it reserves the sum of the busiest cells instead of a multiple of the busiest, and no detection time. |
 
 Not checked: power loss, clock skew, several hosts, browsers, and more than 600 real phones.
+
+## Check of release 0.5.0
+
+A model that wrote none of the code [listed the promises](promise-list.md) afresh, and ran [the fault check](fault-check.md) on a release build of e8c51cd3. Each seed is new, and ran once for 180 s on four cores.
+**No data was lost, and no answer was wrong**, in 13,301 requests, 7,214 confirmed writes and 377,769 reads, with 6 restores and 6 power failures. **Of 4,152 requests and plays within the envelope, 18 were late.**
+The host took 29 to 48% of those cores' time (steal), which is outside the envelope's assumptions. Only venues with channels or without a radio had late requests.
+
+| Seed | Scenario and options | Requests | Deadlines checked | Late | Steal |
+| --- | --- | --- | --- | --- | --- |
+| 9101 | `envelope` | 821 | 452 | 0 | 48% |
+| 9105 | `envelope --phones 120` | 2,593 | 1,308 | 0 | 39% |
+| 9102 | `envelope --channels --no-radio` | 746 | 378 | **14** | 48% |
+| 9104 | `envelope --channels --replicas 5` | 775 | 367 | **1** | 30% |
+| 9106 | `envelope --no-radio --size-factor 5` | 884 | 427 | **3** | 44% |
+| 9103 | `upgrade`, from a build of about two hours earlier | 761 | 512 | 0 | 34% |
+| 9202 | `overlap --replicas 5`, with a growing log | 922 | 50 | 0 | 44% |
+| 9203 | `overlap --phones 160` | 3,181 | 406 | 0 | 29% |
+| 9205 | `overlap --no-radio` | 879 | 106 | 0 | 36% |
+| 9201 | `restore`, with a growing log | 871 | 111 | 0 | 46% |
+| 9204 | `restore --replicas 5 --channels`, with a growing log | 868 | 35 | 0 | 38% |
+
+An ordinary run is too short for a periodic snapshot. To reach the deferred snapshots and compactions, a further client sent takedowns of 4,000 unknown IDs, which the log stores before they are rejected.
+That added 79 to 114 MB to a run's log, and each replica had 1 to 6 successive snapshot files, including those of restores and transfers.
+
+### The late requests
+
+The causes are inferred from the records, and none was traced.
+
+| Seed | Late | Evidence | Probable cause |
+| --- | --- | --- | --- |
+| 9102 | 2 plays of one phone, by up to 93 s. The rule reports only their first late bytes, at 1.8 and 5.4 s | Its link of 0.25 Mbit/s carried about 3 MB for their 0.76 MB. It had lost its disk 18 s earlier, and reported new pieces throughout | [Its own fill](bugs/own-fill-delays-request.md). A paused fill still reads 64 KiB every 4 s, which is half of that link, and it pauses only until the deadline |
+| 9102 | 9 requests by 1.1 to 21 s, and 3 plays whose first late byte missed by under 1 s | Links of 0.4 to 18 Mbit/s, mostly far from full. The origins sent about 70 to 80% of their cap, and a server's fault overlapped each | [Channels at a saturated origin](bugs/late-requests-on-channels-at-saturated-origin.md), whose known issue said "several seconds" |
+| 9104 | 1 request, by 4.6 s | A link of 0.23 Mbit/s, origins above 80% of their cap, and a replica's partition | [A slow link with an intact radio](bugs/slow-link-with-intact-radio.md) |
+| 9106 | 3 requests, by 3.4, 11 and 24 s | Each link was at least 89% full, in the first 36 s of the load, during an origin's fault. The second clip needs 25 s of its link. The others need 14 and 16 s, so their links also carried a fill or duplicates | [An unmeasured link](bugs/unmeasured-link-without-radio.md) for the second. The others' surplus is unexplained |
+
+### Other checks
+
+An independent scorer found no violation in the frame traces of two `crowd` workloads with six origins, an origin's crash and the leader's: seed 9302 with 3,000 simulated phones, and seed 9301 with 600 real ones and 225 taps.
+The real run's replay delay was 0.21 s, and its slowest refusal took 2.84 s, against the manual's 2.8 s. [reproductions.md](reproductions.md#release-050) has the testers' scripts.
+
+| Test change | Is the new one as strict? |
+| --- | --- |
+| cc3dc8cc requires a floor again; 7b3dee97 lets expected failures accept only lateness | Stricter |
+| 43efb5ca encodes the HLS layouts with `-qp 0` | The assertions are equal, but the input is slightly easier: lossless x264 has no B-frames, and the earlier files had them |
+| f7f0f717 removes a test with its mechanism, and replaces an expected failure's seeds | Yes, and seed 203 must now pass. With the same options on the command line, 1049 and 1079 are still late, so they could have stayed. 1007 passes, and no test requires that |
+
+The manual overstated the cap (stalled readers), a refusal's one round trip (the queue of admissions) and promise 3 (`--accept-data-loss`). It had lost the limit of [a cell's move back](bugs/move-back-strands-phones.md), which is a known issue again.
+Five known issues have no test, and say so: a real cell's feed, the file limit, senders that take turns, first bytes at twice the capacity, and the small origin that only a script shows. The crowd of 100,000 has only a simulated analogue.
+
+**Not checked.** A quiet machine, unsynced writes in a real power loss, more than 600 real phones, a saturated origin cap among more than two real origins, whether any admission waited in the queue, `faults::full`, fuzzing, and the gaps of the promise list.

@@ -52,3 +52,24 @@ At f8b10073, on private cores: the scripts for suspended apps, congestion, expir
 - `retry_storm` fails, which is a regression. Its median first byte takes 0.55 and 0.68 s in two runs, against a limit of 0.5 s and 0.20 s at d54ec849. No request is late. [The planner waits for the CPU](retries.md#the-first-byte-follows-the-planners-cpu).
 - The setup of `multicast_ignores_interface` fails at both commits: the phone has not joined its group.
 - `pocket_simulation` and `slow_dns_prevents_election` were not run.
+
+## Release 0.5.0
+
+A release build of e8c51cd3 ran each script once. The host took 29 to 48% of the cores' time during the [fault runs](promise-check.md#check-of-release-050) beside them.
+
+| Scripts | Pass | Fail |
+| --- | --- | --- |
+| Lost data and wrong answers of 0.4.0 | 7 | 0 |
+| Refusals and outages of 0.4.0 | 11 | 2 |
+| Earlier bugs of storage, revocations, stale reads and origins' partitions | 14 | 0 |
+
+- `retry_storm` fails with a median first byte of 1.5 s against its limit of 0.5 s, at a steal of 23% on the whole machine. None of its 503 accepted requests is late or wrong. It has not run on quiet cores.
+- `swipe_feed` fails with 48.5% against 80%. It makes requests, not [plays](play-interface.md), and was not adapted.
+
+| Adapted scripts | Change | Reason |
+| --- | --- | --- |
+| `cached-clip-refused-without-coordinator`, `server_outage` | Offline plays. The first also compares the body; the second asserts only its whole local clips | Only that call works without a majority |
+| `multicast_ignores_interface` | An open request, and a datagram of 3,000 bytes | The phone joins its group only while it receives a clip, and a socket filter drops short foreign datagrams |
+| Nine in `storage/` | The origins start before the replicas | A first start needs all origins |
+
+Not run: `slow_dns_prevents_election`, the controls, and the other earlier scripts. The setup of `request_for_deleted_version_never_ends` needs `--allow-shorter`, so it did not reach its trigger.
