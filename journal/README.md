@@ -7,6 +7,7 @@ The testers' scripts that these files mention are not in the repository.
 ## Open
 
 - [A real crowd of 100,000 has late requests, and gets far fewer originals than in the simulator](bugs/full-venue-misses-deadlines.md)
+- [A few starved cells cost the other cells their originals](bugs/starved-cell-fills-ledger.md)
 - [A long play on a slow link is late after its cell's fault](bugs/late-long-plays.md)
 - [A small cell with a long turnaround misses its floor](bugs/turnaround-cell-misses-floor.md)
 - [An idle cell accepts requests during its outage, which their links cannot carry](bugs/idle-cell-misses-its-outage.md)

@@ -101,3 +101,24 @@ The gains are by arithmetic.
 | An incremental record of attendance | 1% of a core with 18,000 connections | Too small |
 
 A phone whose replica is not on loopback also polls its route twice a second, which these runs do not show.
+
+## Against 0.4.0 on a quiet machine
+
+`scripts/measure-control-plane` and `scripts/measure-data-path` ran release builds of 0.4.0 and of a9430a31 alternately, three times each, on 32 AMD EPYC cores.
+
+| One reference cell | 0.4.0 | a9430a31 |
+| --- | --- | --- |
+| Served, % | 87.9, 87.9, 87.9 | 88.4, 87.9, 87.9 |
+| Startup p99, s | 0.34, 0.36, 0.35 | **0.52, 0.55, 0.50** |
+| Halftime: replicas, ms/s | 217, 220, 203 | **267, 252, 248** |
+| Halftime: their packets/s | 3,097, 3,049, 3,077 | **3,371, 3,372, 3,369** |
+| Halftime: phones, ms/s | 994, 992, 933 | **1,246, 1,167, 1,132** |
+| Idle: replicas, ms/s | 90, 76, 74 | 73, 81, 82 |
+| Idle: phones, ms/s | 80, 58, 74 | **110, 106, 113** |
+| One multicast sender, Gbit/s | 0.40, 0.41, 0.31 | 1.61, 1.62, 1.61 |
+| Idle sharer beside it, % of a core | 22.9, 26.2, 16.0 | 0.09, 0.07, 0.08 |
+| Multicast request: CPU s; bytes written per byte | 1.49, 1.74, 1.28; 2.1 to 2.2 | 0.76, 0.63, 0.81; 1.1 to 1.3 |
+| Request with XORs: the same | 2.28, 1.95, 1.76; 2.0 | 0.89, 0.84, 0.92; 1.45 |
+| Origin on 2 cores at 1 ms per read, Gbit/s | 0.49, 0.49, 0.49 | 7.9, 9.0, 7.4 |
+
+The replicas take 16% more CPU time than with 0.4.0, instead of 24% more; the goal was half. The startup p99 had been 0.44 s before this work and the [queue of admissions](overload.md). I did not bisect its rise.

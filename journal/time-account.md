@@ -260,7 +260,7 @@ The run used 16 core-hours, at the code of b1be7ddf. The hosts were worse than e
 | The ledger's nominal load in that time | 15 to 19% of the cap | 33 to 40% |
 | Origin cap in use, first 45 s | 100% | 96% |
 
-- **With two origins, the first 10 s are within 4 points**, where the run with twelve was 22 points short. That points to the many origins, but the seeds differ.
+- **With two origins, the first 10 s are within 4 points**, where the run with twelve was 22 points short. I took that for proof that the many origins were the cause. The seeds differ, and the runs below disprove it.
 - **A starved cell costs the healthy ones their originals, through the ledger.** Its accepted requests fall behind, and book the origin. The reserve for a loss of sharers had been at 56 to 61% of the cap, just below its
   limit, and rose to 72 to 77%. Cells on healthy hosts then refused 8 to 31% of their originals for it. Ignoring a starved cell's bookings would break the deadline in a later loss of sharers, so I left the rule.
 - The starved replica kept its four cells, which shed half of their originals. Its peers also reported overload, and it used more than half a core, so it did not count as [starved](bugs/starved-replica-keeps-cells.md).
@@ -274,3 +274,40 @@ Neither [the division among many origins](origin-cap.md) nor the queue of admiss
 instead of collapsing? The files and the layout are those of the second run above. The 40,000 phones with a power loss are repeated on the last code, for the manual's figures.
 
 The run on 4 cores was saturated again, so one further run asks which size an operator needs: do replicas of 8 cores keep the deadline, with a power loss of the leader after the peak?
+
+### Results
+
+The three runs used 270 core-hours. The first two ran be8afc0c, and the third e8c51cd3, whose servers and phones differ only by moved code. The simulations are of e8c51cd3, with the runs' origins and no fault.
+
+| 100,000 phones | 4 cores, before | 4 cores | 8 cores, before | 8 cores | Simulated |
+| --- | --- | --- | --- | --- | --- |
+| The leader loses power | No | No | At 48 s | At 51 s | No |
+| Served | 31.0% | 38.6% | 40.5% | 50.1% | 59.2% |
+| Played | 74.3% | 89.5% | 90.9% | 99.0% | 100.0% |
+| Late; unfinished | 258; 22 | **398; 15** | 406; 41 | 121; 41 | 0; 0 |
+| Startup: median; p99 | ; 12.0 s | 1.6; 13.0 s | ; 13.3 s | 0.5; 7.4 s | 0.23; 1.8 s |
+| Served in the first 10 s | 22.1% | 27.3% | 24.0% | 28.7% | 46.9% |
+| Origin bytes against the simulator's, first 50 s | | 99% | | 99% | |
+| Replicas' computing, kernel, stolen, idle; first 45 s | 37, 35, 14, 14% | 39, 38, 11, 13% | 30, 23, 17, 29% | 26, 24, 14, 37% | |
+| Phone hosts that lost over 10%; the worst | | 23; 56% | | 51; 55% | |
+
+Each column is one run on other hosts, so the gains cannot be divided among the changes, or told from luck. The replicas of the second column lacked AVX-512.
+
+- **The cap is now used, and the refusals no longer come in waves.**
+- **Four cores remain too few.** The planners' three threads were always busy, and got 1.9 cores. Rounds took 0.3 of those; most went to admissions and 30,000 messages a second. The tunnel took a quarter of the machine.
+  Decisions took 1.2 to 1.4 s from 10 to 30 s, and 2,453 timed out. More requests were accepted than before, and more were late: 338 of the 413 had waited over 0.5 s for their decision.
+- **The first 10 s are still 18 points short, with a full cap and idle cores.** So neither the origins nor the CPU explain that. This seed's six highlights are hardly placed, so the ledger is probably at its limit from the start.
+  It is the first suspect, as in the run of twenty cells, but these runs did not log the admissions.
+- **I started the run on 8 cores too early.** 1.5% of the phones were not filled. `check` also reports 205 transmissions of absent phones, the first at the replay's start, which I attribute to that.
+- Of that run's 77 requests that were over 10 s late or unfinished, 61 had a move within 30 s before or 20 s after them. Those that I sampled had gone to two cells, and the host of one lost 55%. Hosts that lost under 10% served 52.0%, with 48 late requests.
+
+| 40,000 phones; the leader loses power | 0.4.0 | Before | Now | Simulated |
+| --- | --- | --- | --- | --- |
+| Served; played | 46%; 87.5% | 63.2%; 99.0% | **60.5%; 95.8%** | 71.4%; 100% |
+| Late | 271 | 1 | **108** | 0 |
+| Startup p99 | 9.9 s | 2.7 s | **5.8 s** | 0.62 s |
+
+**That run is worse than the previous one.** Three phone hosts lost 38 to 40%. All late requests were on the seven hosts that lost over 10%; the other 33 served 62.2%, and had none. The power loss came at 35 s instead of 23 s.
+In the next 12 s, every cell refused some requests, 500 in all, although only one surviving replica stayed overloaded. The starved cells' bookings probably filled the ledger. I cannot exclude a regression.
+
+No run delivered a wrong byte, or forgot a placement.
