@@ -52,9 +52,9 @@ async fn each_directory_is_one_clip_that_plays_from_every_url() -> Result<()> {
         ("encrypted", "-hls_enc 1 -hls_enc_key 0123456789abcdef"),
         ("unfinished", "-hls_playlist_type event -hls_flags omit_endlist -hls_segment_filename ゴール%d.ts"),
     ];
-    // Each layout is encoded separately, and x264's lossy output differs in about one run of a hundred.
+    // Each layout is encoded separately, and x264's default rate control differs in about one run of a hundred.
     for (name, options) in layouts {
-        editor.create_hls_video(&format!("hls/{name}"), "testsrc2", &format!("-qp 0 {options} index.m3u8"))?;
+        editor.create_hls_video(&format!("hls/{name}"), "testsrc2", &format!("-qp 23 {options} index.m3u8"))?;
     }
     editor.run_line("publish hls").await?;
     editor.run_line("publish hls").await?;
