@@ -79,3 +79,16 @@ to the 2.7 points above can be the seed's.
 
 Four `mixed` cells of 520 to 1,280 phones served 82.1%. The buses of the two large ones were full for 80 to 90 s, and 94% of the refused requests were for clips above
 120 MB. Later playback times for the bytes before 18.2 s changed nothing ([streaming.md](streaming.md#the-part-after-182-s)).
+
+## Release 0.5.0 against 0.4.0
+
+Both simulated the same files of 20 cells, with the new seeds 45001 to 45003. No run broke a promise.
+
+| Served; coded, % | 0.4.0 | 0.5.0 |
+| --- | --- | --- |
+| `reference` | 88.1, 87.2, 86.8; 77.6, 77.1, 76.2 | 87.9, 86.9, 86.6; 77.0, 76.8, 76.1 |
+| `mixed`, `--warm-up-s 1800` | 86.1, 81.1, 84.2; 57.1, 55.1, 53.0 | 86.0, 81.1, 84.0; 58.3, 55.0, 53.1 |
+| `unforecast`, `--warm-up-s 1800` | 75.8, 80.5, 81.9; 54.3, 58.9, 60.8 | 75.6, 80.2, 81.6; 52.8, 56.9, 59.6 |
+
+**Requests have gained nothing.** They are served 0.1 to 0.3 points less, and `unforecast` has lost 1.6 coded points. Every seed's coded share is above 50%, but so is that of 0.4.0.
+With `--fault mass-move@0` and the seeds 47001 to 47003, `coded` serves 60.9, 62.9 and 61.5%, and `multicast` 61.3, 63.2 and 61.1%. So the gains of 2.7 and 3.8 points above do not hold for a move at the start of the burst.
