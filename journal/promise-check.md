@@ -566,3 +566,18 @@ The manual overstated the cap (stalled readers), a refusal's one round trip (the
 Five known issues have no test, and say so: a real cell's feed, the file limit, senders that take turns, first bytes at twice the capacity, and the small origin that only a script shows. The crowd of 100,000 has only a simulated analogue.
 
 **Not checked.** A quiet machine, unsynced writes in a real power loss, more than 600 real phones, a saturated origin cap among more than two real origins, whether any admission waited in the queue, `faults::full`, fuzzing, and the gaps of the promise list.
+
+## The full fault tests, on a starved machine
+
+`faults::full` ran at 4344df59 with four scenarios at a time, while the machine lost 33% of its CPU time to other tenants. I stopped it after 14 of the 27 scenarios. **Eight failed**, and none was repeated.
+
+| Violation | Count | After a late replay or a host's stall |
+| --- | --- | --- |
+| Late requests | 74 | 74 |
+| Orders after an opt-out | 19 | 13 |
+| Slow refusals | 82 | Not attributed |
+
+No hash was wrong, no placement forgotten and no request dropped. Without a run on a quiet machine, a regression of the refusals, for example by [the queue of admissions](overload.md), is not excluded.
+
+`.ci/run` failed three system tests at that commit, with 45% stolen in one sample. One had an order after an opt-out and a host's stall. Two tests of `file_limit` lost a handshake, probably because a server at its limit
+evicts a connection that is silent for 100 ms. All three had passed in the previous run, and passed once by themselves.
