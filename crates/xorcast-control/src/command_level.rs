@@ -2,13 +2,17 @@
 //!
 //! After a release, a new command, or a new field that changes a command's effect, raises [`CommandLevel::SUPPORTED`] and
 //! gets that level in `get_own_level`. The cluster raises its level once every replica supports it, and until then no
-//! replica proposes such a command. A replica cannot decode a higher level than it supports, so it stops before them.
+//! replica proposes such a command. A changed effect of an existing command applies only from that level on, so that
+//! all replicas and every replay of the log reach one state. A replica cannot decode a higher level than it supports,
+//! so it stops before such commands.
 
 use crate::command::CommandLevel;
 use crate::{Command, CommandError};
 
 impl CommandLevel {
-    pub const SUPPORTED: Self = Self(1);
+    pub const SUPPORTED: Self = Self(2);
+    /// The level of the commands and rules that release 0.6.0 introduced.
+    pub const VERSION_0_6: Self = Self(2);
 
     /// Returns the highest level that all replicas support. A replica's level is `None` if it has not answered.
     pub fn find_common_level(replica_levels: impl Iterator<Item = Option<u32>>) -> Self {
