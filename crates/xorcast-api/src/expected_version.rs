@@ -1,7 +1,12 @@
 //! The condition of a publication, and its two encodings.
 
+use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_json::value::RawValue;
 use xorcast_proto::ContentId;
+
+/// An untagged enum buffers its input, in up to 32 bytes for each byte of JSON.
+const MAX_JSON_BYTES: usize = 4096;
 
 /// What the catalog must have under a clip's ID when its publication commits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,7 +59,14 @@ impl<'de> Deserialize<'de> for ExpectedVersion {
         if !deserializer.is_human_readable() {
             return Self::deserialize(deserializer);
         }
-        Ok(match JsonVersion::deserialize(deserializer)? {
+        let value = Box::<RawValue>::deserialize(deserializer)?;
+        let byte_count = value.get().len();
+        if byte_count > MAX_JSON_BYTES {
+            return Err(D::Error::custom(format_args!(
+                "the value has {byte_count} bytes; the limit is {MAX_JSON_BYTES}"
+            )));
+        }
+        Ok(match JsonVersion::deserialize(&*value).map_err(D::Error::custom)? {
             JsonVersion::Current(version) => version.into(),
             JsonVersion::TakenDown { taken_down } => Self::TakenDown(taken_down),
             JsonVersion::Contents { content, low_content } => Self::Contents(content, low_content),
@@ -82,5 +94,11 @@ mod tests {
         }
         assert!(serde_json::from_str::<ExpectedVersion>(r#"{"takenDown":3}"#).is_err());
         assert_eq!(decode_message::<ExpectedVersion>(&encode_message(&Some(3u32))).unwrap(), Current(3));
+    }
+
+    #[test]
+    fn long_value_is_rejected_before_it_is_buffered() {
+        let error = serde_json::from_str::<ExpectedVersion>(&format!("[{}0]", "0,".repeat(10_000))).unwrap_err();
+        assert!(error.to_string().contains("the value has 20003 bytes"), "{error}");
     }
 }

@@ -15,6 +15,8 @@ mod match_figures;
 mod origins;
 mod readiness;
 mod rehearsal;
+#[cfg(feature = "client")]
+pub mod server;
 mod tokens;
 mod types;
 

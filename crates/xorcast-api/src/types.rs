@@ -12,6 +12,11 @@ pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 pub const CONFIRMED_HEADER: &str = "xorcast-confirmed";
 /// On a write that a server makes for its client: an [`OriginPolicy::write_revision`] from before the client sent it.
 pub const BASE_REVISION_HEADER: &str = "xorcast-base-revision";
+/// On a `POST /v1/clips` that an origin makes for its client. It is like [`IDEMPOTENCY_KEY_HEADER`], but the attempts'
+/// queries and bodies can differ, because each attempt derives them from the catalog of its time.
+pub const PUBLICATION_KEY_HEADER: &str = "xorcast-publication-key";
+/// Tells whether a publication with the request's [`PUBLICATION_KEY_HEADER`] and token has been applied.
+pub const APPLIED_PUBLICATION_PATH: &str = "/v1/applied-publication";
 
 /// The phase of the match.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use xorcast_api::{BatchPart, Clip, Forecast};
 use xorcast_coding::VerifyingKey;
-use xorcast_proto::{ContentId, Timestamp};
+use xorcast_proto::{ContentId, PhoneId};
 
 use super::VenueState;
 use crate::command::{WriteConditions, WriteId};
-use crate::{ClipVersion, Command, CommandError, Response};
+use crate::{ClipVersion, Command, CommandError, CommandLevel, Response};
 
 /// A write is recognized until this many later ones with an ID have been applied.
 const MAX_APPLIED_WRITE_COUNT: usize = 1 << 16;
@@ -67,13 +67,25 @@ impl VenueState {
         command: &Command,
     ) -> Option<Result<Response, CommandError>> {
         let write_id =
-            write_id.filter(|&write_id| can_undo_later_writes(command) && self.has_applied_write(write_id))?;
+            write_id.filter(|&write_id| self.can_undo_later_writes(command) && self.has_applied_write(write_id))?;
         Some(self.applied_writes.repeat_response(write_id, command))
     }
 
     /// Returns the command that `last_part` commits: `last_command` with the clips of the batch's staged parts.
     pub fn merge_batch(&self, last_part: BatchPart, last_command: &Command) -> Result<Command, CommandError> {
-        self.staged_parts.merge_parts(last_part, self.config.revision, last_command)
+        self.staged_parts.merge_parts(last_part, self.config.revision, last_command, self.command_level)
+    }
+
+    /// Fails if `command` would take its batch beyond a limit of the catalog. A proposer checks this at any command
+    /// level, because every replica keeps a rejected entry in its log, and loads it at each start.
+    pub fn check_write_limits(&self, batch_part: Option<BatchPart>, command: &Command) -> Result<(), CommandError> {
+        self.staged_parts.check_batch_limits(batch_part, command, CommandLevel::SUPPORTED)
+    }
+
+    /// Returns whether `phone` has a record, but no recorded connection with a valid token.
+    pub fn has_record_without_token(&self, phone: PhoneId) -> bool {
+        let token_id = self.attendance.get_token_id(phone);
+        self.has_phone_record(phone) && token_id.is_none_or(|id| self.revoked_token_ids.contains(&id))
     }
 
     /// Returns whether `command` is an API write that has already been applied.
@@ -88,7 +100,7 @@ impl VenueState {
         conditions: &WriteConditions,
         command: &Command,
     ) -> Result<Response, CommandError> {
-        let write_id = conditions.write_id.filter(|_| can_undo_later_writes(command));
+        let write_id = conditions.write_id.filter(|_| self.can_undo_later_writes(command));
         if let Some(result) = self.find_repeated_result(write_id, command) {
             return result;
         }
@@ -96,11 +108,11 @@ impl VenueState {
         let match_number = self.get_match_number();
         let result = match conditions.batch_part {
             None | Some(BatchPart { part_index: 0, is_last: true, .. }) => {
-                self.apply_unless_superseded(base_revision, command, conditions.proposed_at)
+                self.apply_unless_superseded(base_revision, command, conditions)
             }
-            Some(part) if part.is_last => self.apply_batch(base_revision, part, command, conditions.proposed_at),
+            Some(part) if part.is_last => self.apply_batch(base_revision, part, command, conditions),
             Some(part) => {
-                self.staged_parts.stage_part(part, self.config.revision, command)?;
+                self.staged_parts.stage_part(part, self.config.revision, command, self.command_level)?;
                 return Ok(Response::Clips(Vec::new()));
             }
         };
@@ -115,18 +127,19 @@ impl VenueState {
 
     /// Fails if a write after `base_revision` has changed a target of `command`.
     pub fn check_write_conflicts(&self, command: &Command, base_revision: u64) -> Result<(), CommandError> {
-        self.write_revisions.check_conflicts(command, base_revision)
+        self.write_revisions.check_conflicts(command, base_revision, self.command_level)
     }
 
     fn apply_unless_superseded(
         &mut self,
         base_revision: u64,
         command: &Command,
-        now: Timestamp,
+        conditions: &WriteConditions,
     ) -> Result<Response, CommandError> {
-        self.write_revisions.check_conflicts(command, base_revision)?;
+        self.check_write_conflicts(command, base_revision)?;
+        let now = conditions.proposed_at;
         let result = self.catalog.check_availability(command, now).and_then(|()| self.try_apply(command));
-        self.write_revisions.record_write(command, result.is_err());
+        self.write_revisions.record_api_write(command, result.is_err(), self.command_level);
         let Ok(Response::Published(versions)) = result else { return result };
         self.catalog.end_past_embargoes(command, now);
         let describe_version =
@@ -139,10 +152,11 @@ impl VenueState {
         base_revision: u64,
         last_part: BatchPart,
         last_command: &Command,
-        now: Timestamp,
+        conditions: &WriteConditions,
     ) -> Result<Response, CommandError> {
         let command = self.merge_batch(last_part, last_command)?;
-        let result = self.apply_with_weights(base_revision, &command, self.staged_parts.list_weights(last_part), now);
+        let result =
+            self.apply_with_weights(base_revision, &command, self.staged_parts.list_weights(last_part), conditions);
         // The client repeats only the last part after a conflict.
         if !matches!(result, Err(CommandError::WriteConflict(_))) {
             self.staged_parts.remove_batch(last_part.batch_id);
@@ -156,19 +170,19 @@ impl VenueState {
         mut base_revision: u64,
         command: &Command,
         weights: Vec<Forecast>,
-        now: Timestamp,
+        conditions: &WriteConditions,
     ) -> Result<Response, CommandError> {
         if let Command::Publish(publications) = command
             && !weights.is_empty()
-            && self.write_revisions.check_conflicts(command, base_revision).is_ok()
-            && self.catalog.check_availability(command, now).is_ok()
+            && self.check_write_conflicts(command, base_revision).is_ok()
+            && self.catalog.check_availability(command, conditions.proposed_at).is_ok()
             && self.catalog.clone().publish_clips(publications).is_ok()
         {
-            self.apply_unless_superseded(base_revision, &Command::SetForecast(weights), now)?;
+            self.apply_unless_superseded(base_revision, &Command::SetForecast(weights), conditions)?;
             // `weights` can name a clip of `command`, which is no conflict.
             base_revision = self.write_revisions.latest;
         }
-        self.apply_unless_superseded(base_revision, command, now)
+        self.apply_unless_superseded(base_revision, command, conditions)
     }
 
     fn check_conditions(&self, conditions: &WriteConditions) -> Result<(), CommandError> {
@@ -188,24 +202,17 @@ impl VenueState {
         };
         Err(CommandError::WriteConflict(changed_target.to_owned()))
     }
-}
 
-/// Applying any other command twice is harmless.
-fn can_undo_later_writes(command: &Command) -> bool {
-    use Command::*;
-    matches!(
-        command,
-        SetPhase(_)
-            | ChangePhase(_)
-            | SetPeering(_)
-            | ResumeTokenRenewal
-            | ImportSeats(_)
-            | ImportSeatsWithChannels { .. }
-            | Publish(_)
-            | UpdateClips(_)
-            | SetForecast(_)
-            | SetCellForecasts(_)
-            | TakeDown { .. }
-            | SetConfig { .. }
-    )
+    /// Returns whether the ID of a write of `command` is recorded. That is the default for a new command.
+    fn can_undo_later_writes(&self, command: &Command) -> bool {
+        match command {
+            // Applying one of these twice changes nothing.
+            Command::RevokeToken { .. }
+            | Command::RecordToken { .. }
+            | Command::ReplaceSignatures(_)
+            | Command::ConfirmRestore => false,
+            Command::ErasePhone(_) => self.command_level >= CommandLevel::VERSION_0_6,
+            _ => true,
+        }
+    }
 }

@@ -8,7 +8,7 @@ use xorcast_coding::VerifyingKey;
 use xorcast_proto::Timestamp;
 
 use super::VenueState;
-use crate::{Command, CommandError, Response};
+use crate::{Command, CommandError, CommandLevel, Response};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Operations {
@@ -117,9 +117,13 @@ impl VenueState {
         let mut revocation = Revocation { is_known: self.is_token_known(token_id), ..Revocation::default() };
         let (mut pending_ids, mut revoked_ids) = (vec![token_id], Vec::new());
         while let Some(token_id) = pending_ids.pop() {
+            let group_id = get_phone_group_id(token_id);
+            // A repeated revocation must not suspend a renewal that an operator has resumed since.
+            if !self.revoked_token_ids.contains(&group_id) || self.command_level < CommandLevel::VERSION_0_6 {
+                revoked_ids.push(token_id);
+            }
             self.revoked_token_ids.insert(token_id);
-            revoked_ids.push(token_id);
-            self.revoked_token_ids.extend((!keeps_phone_tokens).then(|| get_phone_group_id(token_id)));
+            self.revoked_token_ids.extend((!keeps_phone_tokens).then_some(group_id));
             for token in issued_tokens.remove(&token_id).unwrap_or_default() {
                 if kept_token_ids.contains(&token.token_id) {
                     revocation.kept_tokens.push(token.clone());

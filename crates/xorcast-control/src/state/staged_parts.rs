@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use xorcast_api::{BatchPart, ClipDetails, Forecast};
-use xorcast_proto::{MAX_CLIP_COUNT, MAX_TOTAL_POSTER_BYTES};
+use xorcast_proto::{ClipError, MAX_CLIP_COUNT, MAX_TOTAL_POSTER_BYTES, MAX_TOTAL_SUBTITLE_BYTES};
 
-use crate::{Command, CommandError};
+use super::catalog::create_clip_error;
+use crate::{Command, CommandError, CommandLevel};
 
 /// A forecast can also name taken-down clips, so it can be longer than the catalog.
 const MAX_STAGED_WEIGHT_COUNT: usize = 10 * MAX_CLIP_COUNT;
@@ -33,16 +34,36 @@ impl StagedParts {
         part: BatchPart,
         config_revision: u64,
         command: &Command,
+        level: CommandLevel,
     ) -> Result<(), CommandError> {
         let BatchPart { batch_id, part_index, .. } = part;
-        let others = self.0.iter().filter(|other| other.batch_id == batch_id && other.part_index != part_index);
-        check_catalog_limits(others.map(|other| &*other.command).chain([command]))?;
+        self.check_batch_limits(Some(part), command, level)?;
         self.0.retain(|other| (other.batch_id, other.part_index) != (batch_id, part_index));
         self.0.push_back(StagedPart { batch_id, part_index, config_revision, command: Arc::new(command.clone()) });
-        while self.exceeds_limits() {
+        while self.exceeds_limits(level) {
             self.0.pop_front();
         }
         Ok(())
+    }
+
+    /// Fails if `command` and the other staged parts of its batch have more than one catalog can hold.
+    pub(super) fn check_batch_limits(
+        &self,
+        part: Option<BatchPart>,
+        command: &Command,
+        level: CommandLevel,
+    ) -> Result<(), CommandError> {
+        let is_other_part = |other: &&StagedPart| {
+            part.is_some_and(|part| {
+                other.batch_id == part.batch_id
+                    && if part.is_last {
+                        other.part_index < part.part_index
+                    } else {
+                        other.part_index != part.part_index
+                    }
+            })
+        };
+        check_catalog_limits(self.0.iter().filter(is_other_part).map(|other| &*other.command).chain([command]), level)
     }
 
     /// Returns one command with the clips of all parts, in their order.
@@ -51,6 +72,7 @@ impl StagedParts {
         last_part: BatchPart,
         config_revision: u64,
         last_command: &Command,
+        level: CommandLevel,
     ) -> Result<Command, CommandError> {
         let find_command = |index| {
             let key = (last_part.batch_id, index, config_revision);
@@ -65,6 +87,10 @@ impl StagedParts {
                     drop(clips.splice(..0, part.iter().cloned()))
                 }
                 (Command::Publish(_), Command::SetForecast(_)) => {}
+                _ if level < CommandLevel::VERSION_0_6 => return Err(CommandError::MissingPart(index)),
+                (Command::SetForecast(weights), Command::SetForecast(part)) => {
+                    drop(weights.splice(..0, part.iter().cloned()))
+                }
                 _ => return Err(CommandError::MissingPart(index)),
             }
         }
@@ -86,20 +112,30 @@ impl StagedParts {
         self.0.clear();
     }
 
-    fn exceeds_limits(&self) -> bool {
+    fn exceeds_limits(&self, level: CommandLevel) -> bool {
         let weight_count: usize = self.0.iter().map(|part| get_weights(&part.command).len()).sum();
         self.0.len() > MAX_CLIP_COUNT
             || weight_count > MAX_STAGED_WEIGHT_COUNT
-            || check_catalog_limits(self.0.iter().map(|part| &*part.command)).is_err()
+            || check_catalog_limits(self.0.iter().map(|part| &*part.command), level).is_err()
     }
 }
 
-fn check_catalog_limits<'a>(commands: impl Iterator<Item = &'a Command>) -> Result<(), CommandError> {
-    let details = Vec::from_iter(commands.flat_map(list_details));
-    match details.iter().flat_map(|details| &details.poster).map(|poster| poster.data.len()).sum() {
-        _ if details.len() > MAX_CLIP_COUNT => Err(CommandError::CatalogFull(details.len())),
-        poster_bytes if poster_bytes > MAX_TOTAL_POSTER_BYTES => Err(CommandError::PostersTooLarge(poster_bytes)),
-        _ => Ok(()),
+fn check_catalog_limits<'a>(
+    commands: impl Iterator<Item = &'a Command>,
+    level: CommandLevel,
+) -> Result<(), CommandError> {
+    let clips = Vec::from_iter(commands.flat_map(list_details));
+    let poster_bytes = clips.iter().flat_map(|(_, details)| &details.poster).map(|poster| poster.data.len()).sum();
+    let subtitles = clips.iter().flat_map(|(_, details)| details.subtitles.iter().flatten());
+    let subtitle_bytes = subtitles.map(|file| file.text.len()).sum();
+    if clips.len() > MAX_CLIP_COUNT {
+        Err(CommandError::CatalogFull(clips.len()))
+    } else if poster_bytes > MAX_TOTAL_POSTER_BYTES {
+        Err(CommandError::PostersTooLarge(poster_bytes))
+    } else if subtitle_bytes > MAX_TOTAL_SUBTITLE_BYTES && level >= CommandLevel::VERSION_0_6 {
+        Err(create_clip_error(clips[0].0, ClipError::SubtitlesTooLarge(subtitle_bytes)))
+    } else {
+        Ok(())
     }
 }
 
@@ -108,10 +144,10 @@ fn get_weights(command: &Command) -> &[Forecast] {
 }
 
 /// Has one element for each clip of a `Publish` or an `UpdateClips`.
-fn list_details(command: &Command) -> Vec<&ClipDetails> {
+pub(super) fn list_details(command: &Command) -> Vec<(&String, &ClipDetails)> {
     match command {
-        Command::Publish(clips) => clips.iter().map(|clip| &clip.details).collect(),
-        Command::UpdateClips(clips) => clips.iter().map(|clip| &clip.details).collect(),
+        Command::Publish(clips) => clips.iter().map(|clip| (&clip.clip_id, &clip.details)).collect(),
+        Command::UpdateClips(clips) => clips.iter().map(|clip| (&clip.clip_id, &clip.details)).collect(),
         _ => Vec::new(),
     }
 }

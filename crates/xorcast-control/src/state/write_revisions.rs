@@ -7,7 +7,10 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Command, CommandError, MAX_CLIP_COUNT};
+use crate::{Command, CommandError, CommandLevel, MAX_CLIP_COUNT};
+
+/// The state must not name an erased phone, so this many targets stand for all phones.
+const ERASURE_BUCKET_COUNT: u64 = 256;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct WriteRevisions {
@@ -30,6 +33,9 @@ enum Target {
     /// Has an entry from a [`Command::ChangePhase`] from `placement` to `closed` until the next phase.
     ClosureOutsideMatch,
     CellForecasts,
+    /// A clip's forecast weight. A forecast overrides nothing else of the clip.
+    Weight(String),
+    ErasureBucket(u64),
 }
 
 impl WriteRevisions {
@@ -42,12 +48,17 @@ impl WriteRevisions {
         self.by_target.extend(is_closed.then_some((Target::ClosureOutsideMatch, self.latest)));
     }
 
-    pub(super) fn check_conflicts(&self, command: &Command, base_revision: u64) -> Result<(), CommandError> {
+    pub(super) fn check_conflicts(
+        &self,
+        command: &Command,
+        base_revision: u64,
+        level: CommandLevel,
+    ) -> Result<(), CommandError> {
         let is_newer = |target: &Target| {
             *self.by_target.get(target).or(self.rejected_targets.get(target)).unwrap_or(&self.default_revision)
                 > base_revision
         };
-        let Some(target) = list_targets(command).into_iter().find(is_newer) else { return Ok(()) };
+        let Some(target) = list_checked_targets(command, level).into_iter().find(is_newer) else { return Ok(()) };
         Err(CommandError::WriteConflict(match target {
             Target::Phase | Target::ClosureOutsideMatch => "the phase".to_owned(),
             Target::Peering => "the peering switch".to_owned(),
@@ -55,16 +66,24 @@ impl WriteRevisions {
             Target::CellForecasts => "the forecasts of the cells".to_owned(),
             Target::Seats => "the seat map".to_owned(),
             Target::Config => "the configuration".to_owned(),
-            Target::Clip(clip_id) => format!("clip {clip_id:?}"),
+            Target::Clip(clip_id) | Target::Weight(clip_id) => format!("clip {clip_id:?}"),
+            Target::ErasureBucket(_) => "the phone's record".to_owned(),
         }))
     }
 
     /// A rejected write counts too: a takedown that finds no clip must still supersede a delayed publication.
+    pub(super) fn record_api_write(&mut self, command: &Command, is_rejected: bool, level: CommandLevel) {
+        self.record_targets(list_recorded_targets(command, level), is_rejected);
+    }
+
+    /// Records a write that is no API request.
     pub(super) fn record_write(&mut self, command: &Command, is_rejected: bool) {
+        self.record_targets(list_targets(command), is_rejected);
+    }
+
+    fn record_targets(&mut self, targets: Vec<Target>, is_rejected: bool) {
         self.latest += 1;
-        // A revocation conflicts with nothing, but a delayed request to resume the renewal must not follow it.
-        let revoked_target = matches!(command, Command::RevokeToken { .. }).then_some(Target::TokenRenewal);
-        for target in list_targets(command).into_iter().chain(revoked_target) {
+        for target in targets {
             if is_rejected && !self.by_target.contains_key(&target) {
                 self.rejected_targets.insert(target, self.latest);
             } else {
@@ -77,6 +96,37 @@ impl WriteRevisions {
             self.default_revision = self.latest;
         }
     }
+}
+
+/// Lists the targets whose later writes supersede `command`.
+fn list_checked_targets(command: &Command, level: CommandLevel) -> Vec<Target> {
+    let mut targets = list_targets(command);
+    match command {
+        _ if level < CommandLevel::VERSION_0_6 => {}
+        Command::Publish(clips) => {
+            let weighted_clips = clips.iter().filter(|clip| clip.forecast_weight.is_some());
+            targets.extend(weighted_clips.map(|clip| create_weight_target(&clip.clip_id)));
+        }
+        Command::SetForecast(_) | Command::ErasePhone(_) => targets.extend(list_recorded_targets(command, level)),
+        _ => {}
+    }
+    targets
+}
+
+/// Lists the targets whose delayed writes `command` supersedes.
+fn list_recorded_targets(command: &Command, level: CommandLevel) -> Vec<Target> {
+    match command {
+        // A revocation conflicts with nothing, but a delayed request to resume the renewal must not follow it.
+        Command::RevokeToken { .. } => vec![Target::TokenRenewal],
+        _ if level < CommandLevel::VERSION_0_6 => list_targets(command),
+        Command::SetForecast(clips) => clips.iter().map(|clip| create_weight_target(&clip.clip_id)).collect(),
+        Command::ErasePhone(phone) => vec![Target::ErasureBucket(phone.0 % ERASURE_BUCKET_COUNT)],
+        _ => list_targets(command),
+    }
+}
+
+fn create_weight_target(clip_id: &str) -> Target {
+    Target::Weight(xorcast_api::compose_clip_id(clip_id))
 }
 
 /// A revocation has no target, because no write reverses it.

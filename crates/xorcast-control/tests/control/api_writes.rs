@@ -1,8 +1,8 @@
 //! The conditions of an API write are checked in its commit.
 
-use xorcast_api::{ClipUpdate, Phase, Publication};
+use xorcast_api::{BatchPart, ClipUpdate, Forecast, Phase, Publication, Subtitles};
 use xorcast_coding::SigningKey;
-use xorcast_control::{Command, CommandError, Response, StoredConfig, VenueState, WriteConditions};
+use xorcast_control::{Command, CommandError, CommandLevel, Response, StoredConfig, VenueState, WriteConditions};
 use xorcast_proto::{ContentId, MAX_CLIP_COUNT, PhoneId, RequestId, RequestSerial, Timestamp};
 
 use crate::venue::create_publication;
@@ -198,4 +198,92 @@ fn concurrent_publications_of_two_spellings_of_one_id_conflict() {
         ["\u{e9}", "e\u{301}"].map(|clip_id| create_write(&state, Default::default(), create_publish(clip_id, 1)));
     state.apply(&first);
     assert!(matches!(state.apply(&second), Response::Rejected(CommandError::WriteConflict(_))));
+}
+
+fn create_current_state() -> VenueState {
+    let mut state = VenueState::default();
+    state.apply(&Command::RaiseCommandLevel(CommandLevel::VERSION_0_6));
+    state
+}
+
+fn create_part(state: &VenueState, batch_id: u64, part_index: u32, is_last: bool, command: Command) -> Command {
+    let batch_part = Some(BatchPart { batch_id, part_index, is_last });
+    create_write(state, WriteConditions { batch_part, ..Default::default() }, command)
+}
+
+fn create_forecast(clip_id: &str, forecast_weight: f64) -> Command {
+    Command::SetForecast(vec![Forecast { clip_id: clip_id.into(), forecast_weight }])
+}
+
+fn is_conflict(response: Response) -> bool {
+    matches!(response, Response::Rejected(CommandError::WriteConflict(_)))
+}
+
+#[test]
+fn staged_subtitles_stay_within_the_limit_of_one_catalog() {
+    let mut publication = create_publication("", 1, None);
+    publication.details.subtitles = Some(vec![Subtitles { language: "en".into(), text: "WEBVTT".repeat(10_000) }]);
+    let clips = (0..200).map(|index| Publication { clip_id: index.to_string(), ..publication.clone() });
+    let (command, mut state) = (Command::Publish(clips.collect()), create_current_state());
+    state.apply(&create_part(&state, 1, 0, false, command.clone()));
+    let error = state.check_write_limits(Some(BatchPart { batch_id: 1, part_index: 1, is_last: false }), &command);
+    assert!(error.unwrap_err().to_string().contains("would have 24000000 bytes"));
+    assert!(matches!(state.apply(&create_part(&state, 1, 1, false, command.clone())), Response::Rejected(_)));
+
+    state.apply(&create_part(&state, 2, 0, false, command));
+    let response = state.apply(&create_part(&state, 1, 1, true, create_publish("a", 1)));
+    assert_eq!(response, Response::Rejected(CommandError::MissingPart(0)));
+}
+
+#[test]
+fn batch_of_forecasts_commits_all_parts() {
+    let mut state = create_current_state();
+    state.apply(&create_publish("a", 1));
+    state.apply(&create_publish("b", 2));
+    state.apply(&create_part(&state, 1, 0, false, create_forecast("a", 5.0)));
+    assert_eq!(state.apply(&create_part(&state, 1, 1, true, create_forecast("b", 7.0))), Response::Done);
+    assert_eq!(Vec::from_iter(state.list_clips().iter().map(|clip| clip.forecast_weight)), [5.0, 7.0]);
+}
+
+#[test]
+fn forecast_supersedes_only_a_publication_with_a_weight() {
+    for (mut state, weight, expected) in [
+        (create_current_state(), None, false),
+        (create_current_state(), Some(2.0), true),
+        (VenueState::default(), None, true),
+    ] {
+        state.apply(&create_publish("a", 1));
+        let publication = Command::Publish(vec![create_publication("a", 2, weight)]);
+        let delayed =
+            [publication, create_forecast("a", 3.0)].map(|command| create_write(&state, Default::default(), command));
+        state.apply(&create_write(&state, Default::default(), create_forecast("a", 5.0)));
+        assert_eq!(delayed.map(|write| is_conflict(state.clone().apply(&write))), [expected, true], "{weight:?}");
+    }
+}
+
+#[test]
+fn repeated_or_delayed_erasure_keeps_a_later_enrolment() {
+    let (mut state, phone) = (create_current_state(), PhoneId(17));
+    let enrolment =
+        Command::Enrol { phone, ticket_cell: xorcast_proto::CellId(0), quota_bytes: 1, options: Default::default() };
+    let conditions = WriteConditions { write_id: Some([1; 16]), ..Default::default() };
+    let delayed = create_write(&state, Default::default(), Command::ErasePhone(phone));
+    state.apply(&enrolment);
+    state.apply(&create_write(&state, conditions.clone(), Command::ErasePhone(phone)));
+    assert!(!state.has_phone_record(phone));
+    state.apply(&enrolment);
+    assert_eq!(state.apply(&create_write(&state, conditions, Command::ErasePhone(phone))), Response::Done);
+    assert!(is_conflict(state.apply(&delayed)));
+    assert!(state.has_phone_record(phone));
+}
+
+#[test]
+fn repeated_revocation_does_not_suspend_a_resumed_renewal() {
+    let mut state = create_current_state();
+    let revocation = Command::RevokeToken { token_id: 7, kept_token_ids: vec![], keeps_phone_tokens: false };
+    state.apply(&revocation);
+    assert!(state.is_renewal_suspended());
+    state.apply(&Command::ResumeTokenRenewal);
+    state.apply(&revocation);
+    assert!(!state.is_renewal_suspended());
 }

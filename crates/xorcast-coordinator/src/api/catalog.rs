@@ -2,12 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, Uri};
-use xorcast_api::{BatchPart, Clip, ClipDetails, ClipUpdate, Forecast, Publication, SINGLE_COPY_HEADER};
+use axum::{Extension, Json};
+use xorcast_api::{
+    BatchPart, Clip, ClipDetails, ClipUpdate, Forecast, PUBLICATION_KEY_HEADER, Publication, SINGLE_COPY_HEADER,
+};
 use xorcast_coding::{hash_encoding, verify_manifest};
-use xorcast_control::{Command, Response, validate_command};
+use xorcast_control::{Command, Response, WriteId};
+use xorcast_net::Claims;
 use xorcast_proto::{ContentId, MAX_CLIP_COUNT, Manifest, Playback, Signed};
 
 use super::body::{BoundedList, MAX_LIST_LENGTH};
@@ -36,16 +39,32 @@ pub async fn get_playback(
     State(context): ContextState,
     Path(content): Path<ContentId>,
 ) -> JsonResult<Option<Playback>> {
-    query_state(context, move |_, state| state.get_version(content)?.manifest.payload.playback.clone()).await
+    let manifest = context.venue.read_state().get_version(content).map(|version| version.manifest.clone());
+    Ok(Json(manifest.and_then(|manifest| manifest.payload.playback.clone())))
+}
+
+pub async fn is_publication_applied(
+    State(context): ContextState,
+    Extension(caller): Extension<Claims>,
+    headers: HeaderMap,
+) -> Json<bool> {
+    Json(derive_publication_id(&caller, &headers).is_some_and(|id| context.venue.read_state().has_applied_write(id)))
+}
+
+fn derive_publication_id(caller: &Claims, headers: &HeaderMap) -> Option<WriteId> {
+    let key = headers.get(PUBLICATION_KEY_HEADER)?;
+    blake3::hash(format!("{} publication {key:?}", caller.id).as_bytes()).as_bytes().first_chunk().copied()
 }
 
 pub async fn publish_clips(
     State(context): ContextState,
-    committer: Committer,
+    Extension(caller): Extension<Claims>,
+    mut committer: Committer,
     uri: Uri,
     headers: HeaderMap,
     Json(BoundedList(mut publications)): ClipList<Publication>,
 ) -> JsonResult<Vec<Clip>> {
+    committer.set_write_id(derive_publication_id(&caller, &headers).or(committer.conditions.write_id));
     resolve_clip_ids(&context, publications.iter_mut().map(|clip| &mut clip.clip_id));
     for Publication { clip_id, manifest, details, .. } in &publications {
         check_manifests(&context, clip_id, Some(manifest), details).await?;
@@ -107,7 +126,7 @@ async fn commit_versions(
     let batch_part = parse_batch_part(uri)?;
     committer.conditions.batch_part = batch_part;
     if !committer.is_repeated() {
-        validate_command(&command)?;
+        committer.validate_command(&command)?;
         check_posters(&command).await?;
         // The commit reports a missing part.
         let last_part = batch_part.filter(|part| part.is_last && part.part_index > 0);

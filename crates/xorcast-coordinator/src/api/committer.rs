@@ -8,11 +8,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use axum::extract::{ConnectInfo, FromRequestParts, Request, State};
+use axum::http::StatusCode;
 use axum::http::request::Parts;
-use axum::http::{HeaderValue, StatusCode};
 use axum::middleware::Next;
-use xorcast_api::{BASE_REVISION_HEADER, BatchPart, ErrorCode};
-use xorcast_control::{Command, CommandError, Response, WriteConditions, validate_command};
+use xorcast_api::server::parse_stated_revision;
+use xorcast_api::{BatchPart, ErrorCode};
+use xorcast_control::{Command, CommandError, Response, WriteConditions, WriteId, validate_command};
 use xorcast_net::{HttpsEndpoint, get_timestamp};
 
 use super::audit::{AuditEntry, describe_command};
@@ -48,7 +49,7 @@ pub async fn advance_base_revision(
 pub struct Committer {
     context: Arc<Context>,
     base_revision: u64,
-    /// From [`BASE_REVISION_HEADER`]. No other replica can succeed where a write conflicts with it.
+    /// From [`xorcast_api::BASE_REVISION_HEADER`]. No other replica can succeed where a write conflicts with it.
     has_stated_revision: bool,
     /// A handler adds what it has checked beyond the token and the configuration.
     pub conditions: WriteConditions,
@@ -65,30 +66,44 @@ impl FromRequestParts<Arc<Context>> for Committer {
         let audit_entry = parts.extensions.get().cloned().expect("check_access audits every write");
         let body: ReceivedBody = parts.extensions.get().cloned().expect("check_access reads every write's body");
         let conditions = parts.extensions.get().cloned().expect("a route that commits is linearizable");
-        let conditions = WriteConditions { write_id: body.write_id, ..conditions };
-        let parse_revision = |value: &HeaderValue| {
-            let revision = value.to_str().ok().and_then(|text| text.parse::<u64>().ok());
-            revision.ok_or_else(|| {
-                HttpError::for_invalid_input(format!("{BASE_REVISION_HEADER} is {value:?}; expected an integer"))
-            })
-        };
-        let stated_revision = parts.headers.get(BASE_REVISION_HEADER).map(parse_revision).transpose()?;
-        let committer = Self {
+        let stated_revision = parse_stated_revision(&parts.headers).map_err(HttpError::for_invalid_input)?;
+        let write_id = body.write_id;
+        let mut committer = Self {
             context: context.clone(),
-            base_revision: revision.load(Ordering::Relaxed).min(stated_revision.unwrap_or(u64::MAX)),
+            base_revision: stated_revision.unwrap_or(revision.load(Ordering::Relaxed)),
             has_stated_revision: stated_revision.is_some(),
             conditions,
             audit_entry,
             _body: body,
         };
-        if committer.is_repeated() {
-            committer.audit_entry.record_write();
-        }
+        committer.set_write_id(write_id);
         Ok(committer)
     }
 }
 
 impl Committer {
+    pub fn set_write_id(&mut self, write_id: Option<WriteId>) {
+        self.conditions.write_id = write_id;
+        if self.is_repeated() {
+            self.audit_entry.record_write();
+        }
+    }
+
+    /// Makes the next commit a write of its own, which follows those that this replica has applied.
+    pub fn begin_next_write(&mut self) {
+        self.base_revision = self.context.venue.read_state().get_write_revision();
+        self.set_write_id(self.conditions.write_id.and_then(|id| blake3::hash(&id).as_bytes().first_chunk().copied()));
+    }
+
+    /// Makes every check that can keep `command` out of the log.
+    pub fn validate_command(&self, command: &Command) -> Result<(), HttpError> {
+        validate_command(command)?;
+        if !self.is_repeated() {
+            self.context.venue.read_state().check_write_limits(self.conditions.batch_part, command)?;
+        }
+        Ok(())
+    }
+
     /// Returns whether an earlier attempt of this request has taken effect.
     pub fn is_repeated(&self) -> bool {
         self.conditions.write_id.is_some_and(|write_id| self.context.venue.read_state().has_applied_write(write_id))
@@ -119,7 +134,7 @@ impl Committer {
     }
 
     fn create_write(&self, command: Command) -> Result<Command, HttpError> {
-        validate_command(&command)?;
+        self.validate_command(&command)?;
         let prefix = match self.conditions.batch_part {
             None | Some(BatchPart { part_index: 0, is_last: true, .. }) => String::new(),
             Some(BatchPart { batch_id, part_index, is_last }) => {

@@ -17,14 +17,22 @@ const DISCONNECTION_DELAY: Duration = Duration::from_millis(1500);
 
 pub async fn erase_phone(
     State(context): ContextState,
-    committer: Committer,
+    mut committer: Committer,
     Path(phone): Path<PhoneId>,
 ) -> JsonResult<Erasure> {
     committer.audit_entry.describe_request("erase the phone".to_owned());
     // The erasure revokes the token of the recorded connection.
     wait_for_attendance(&context).await;
-    let had_record = context.venue.read_state().has_phone_record(phone);
+    let had_record = match committer.is_repeated() {
+        false => context.venue.read_state().has_phone_record(phone),
+        // The first attempt can have ended before its second commit. A record with a valid token is a later one.
+        true => context.venue.read_state().has_record_without_token(phone),
+    };
     committer.commit_command(Command::ErasePhone(phone)).await?;
+    committer.begin_next_write();
+    if committer.is_repeated() {
+        return Ok(Json(Erasure { had_record: true }));
+    }
     if had_record {
         tokio::time::sleep(DISCONNECTION_DELAY).await;
         committer.commit_command(Command::ErasePhone(phone)).await?;

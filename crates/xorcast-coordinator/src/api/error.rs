@@ -93,15 +93,3 @@ impl IntoResponse for HttpError {
         (self.status, challenge, retry_delay, Json(ErrorBody { error: self.message, code: self.code })).into_response()
     }
 }
-
-/// Converts the plain-text errors of axum's router and extractors.
-pub async fn convert_to_json(response: Response) -> Response {
-    let is_json = response.headers().get(header::CONTENT_TYPE).is_some_and(|value| value == "application/json");
-    let status = response.status();
-    if is_json || !status.is_client_error() {
-        return response;
-    }
-    let bytes = axum::body::to_bytes(response.into_body(), MAX_MESSAGE_BYTES).await.unwrap_or_default();
-    let message = if bytes.is_empty() { status.to_string() } else { String::from_utf8_lossy(&bytes).into_owned() };
-    HttpError::new(status, message).into_response()
-}

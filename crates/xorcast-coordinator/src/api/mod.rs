@@ -87,6 +87,12 @@ fn build_router(context: Arc<Context>) -> Router {
         ("/v1/clips", get(catalog::list_clips), View, Linearizable),
         ("/v1/clips", post(catalog::publish_clips), Edit, Linearizable),
         ("/v1/clips", patch(catalog::update_clips), Edit, Linearizable),
+        (
+            xorcast_api::APPLIED_PUBLICATION_PATH,
+            omit_endpoint(routing::get(catalog::is_publication_applied)),
+            Edit,
+            Linearizable,
+        ),
         ("/v1/clip-ids", get(catalog::list_known_clip_ids), View, Linearizable),
         ("/v1/playbacks/{content}", get(catalog::get_playback), View, Linearizable),
         ("/v1/takedowns", get(catalog::list_takedowns), View, Linearizable),
@@ -158,7 +164,7 @@ fn build_router(context: Arc<Context>) -> Router {
         .layer(from_fn_with_state(context.clone(), classify_connection))
         .layer(axum::middleware::from_fn(dashboard::accept_basic_authentication))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
-        .layer(map_response(error::convert_to_json))
+        .layer(map_response(xorcast_api::server::convert_to_json))
         .layer(from_fn_with_state(context.clone(), advance_base_revision))
         .with_state(context)
 }

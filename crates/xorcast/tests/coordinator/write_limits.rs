@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde_json::json;
-use xorcast_api::{LowRendition, Publication};
+use xorcast_api::{BatchPart, ClipDetails, ClipUpdate, LowRendition, Publication, Subtitles};
 use xorcast_cluster::ClusterSetup;
 use xorcast_config::ServerRole;
 use xorcast_harness::NodeId;
@@ -64,6 +64,31 @@ async fn oversized_values_reach_no_log_and_no_response() -> Result<()> {
         assert!(!std::fs::read(&path)?.windows(6).any(|window| window == b"marker"), "{path:?}");
     }
     cluster.operator.api.take_down_clips(&["0".into()]).await?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn subtitles_above_the_total_limit_reach_no_log() -> Result<()> {
+    let cluster = start_cluster(1).await?;
+    // Each clip has 960,000 bytes of subtitles, and 20 clips are within the limit.
+    let send_part = async |part_index, clip_indexes: std::ops::Range<usize>, word: &str| {
+        let create_file =
+            |letter| Subtitles { language: format!("a{letter}"), text: format!("WEBVTT{}", word.repeat(9999)) };
+        let details = ClipDetails { subtitles: Some(('a'..='p').map(create_file).collect()), ..Default::default() };
+        let create_update = |index: usize| ClipUpdate {
+            clip_id: index.to_string(),
+            version: 1,
+            manifest: None,
+            details: details.clone(),
+        };
+        let part = BatchPart { batch_id: 1, part_index, is_last: false };
+        cluster.operator.api.update_part(part, &Vec::from_iter(clip_indexes.map(create_update))).await
+    };
+    send_part(0, 0..1, "stored").await?;
+    let error = send_part(1, 1..21, "marker").await.unwrap_err().to_string();
+    assert!(error.contains("status 422") && error.contains("would have 20160000 bytes"), "{error}");
+    let log = std::fs::read(cluster.get_data_directory(NodeId::Coordinator(0)).join("log.redb"))?;
+    assert!(!log.windows(6).any(|window| window == b"marker"));
     Ok(())
 }
 
