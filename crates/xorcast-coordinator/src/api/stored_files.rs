@@ -16,12 +16,14 @@ use super::error::HttpError;
 use crate::context::Context;
 
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
+/// For the origins that have not answered within [`RESPONSE_TIMEOUT`], if no other has one of the files.
+const SLOW_RESPONSE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The origins continue to copy afterwards.
 const COPY_TIMEOUT: Duration = Duration::from_secs(30);
 const TOKEN_LIFETIME: Duration = Duration::from_secs(60);
 
-/// Restarts the retention time of the files that `command` adds to the catalog, and fails if every origin lacks one.
-/// An origin that does not answer can have it. Unless `allows_single_copy`, two of several origins must confirm a copy.
+/// Restarts the retention time of the files that `command` adds to the catalog, and fails unless an origin confirms
+/// each. Unless `allows_single_copy`, two of several origins must confirm a copy.
 pub async fn require_stored_files(
     context: &Context,
     command: &Command,
@@ -36,14 +38,21 @@ pub async fn require_stored_files(
         min_copy_count,
         holders: files.keys().map(|hash| (hash.clone(), BTreeSet::new())).collect(),
     };
-    let responders = survey.ask_origins(&addresses, RETENTION_PATH, RESPONSE_TIMEOUT).await;
-    if let Some((hash, _)) = survey.holders.iter().find(|(_, holders)| holders.is_empty())
-        && responders.len() == addresses.len()
-    {
-        return Err(create_missing_file_error(files[hash]));
+    let mut responders = survey.ask_origins(&addresses, RETENTION_PATH, RESPONSE_TIMEOUT).await;
+    if survey.find_unconfirmed_hash().is_some() {
+        let silent_addresses =
+            Vec::from_iter(addresses.iter().copied().filter(|address| !responders.contains(address)));
+        responders.extend(survey.ask_origins(&silent_addresses, RETENTION_PATH, SLOW_RESPONSE_TIMEOUT).await);
     }
-    if min_copy_count == 1 {
-        return Ok(());
+    if let Some(hash) = survey.find_unconfirmed_hash() {
+        return Err(match addresses.iter().find(|address| !responders.contains(address)) {
+            None => create_missing_file_error(files[hash]),
+            Some(address) => HttpError::for_unavailable_service(format_args!(
+                "clip {:?}: no origin has confirmed a copy of its file, and {address} does not answer; \
+                repeat the request, or upload the file again",
+                files[hash]
+            )),
+        });
     }
     survey.ask_origins(&responders, COPIES_PATH, COPY_TIMEOUT).await;
     let Some((hash, holders)) = survey.holders.first_key_value() else { return Ok(()) };
@@ -78,6 +87,10 @@ struct CopySurvey<'a> {
 }
 
 impl<'a> CopySurvey<'a> {
+    fn find_unconfirmed_hash(&self) -> Option<&String> {
+        self.holders.iter().find(|(_, holders)| holders.is_empty()).map(|(hash, _)| hash)
+    }
+
     /// Returns the origins that have answered, as soon as every file has enough copies.
     async fn ask_origins(&mut self, addresses: &[&'a Address], path: &str, timeout: Duration) -> Vec<&'a Address> {
         let (mut responses, mut responders) = (FuturesUnordered::new(), Vec::new());
