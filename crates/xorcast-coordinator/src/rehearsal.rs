@@ -1,5 +1,6 @@
 //! Invites this replica's phones to a rehearsal, and counts their answers (journal/rehearsal.md). Nothing is replicated.
 
+use std::collections::VecDeque;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
@@ -12,6 +13,9 @@ use xorcast_proto::{CoordinatorMessage, PhoneId, RehearsalInvitation, RehearsalR
 use crate::phone_table::PhoneTable;
 use crate::venue::SharedVenue;
 
+/// A request is recognized as a repetition until this many later rehearsals have begun.
+const MAX_RECENT_COUNT: usize = 1024;
+
 #[derive(Default)]
 pub struct Rehearsal(Mutex<Progress>);
 
@@ -21,16 +25,20 @@ struct Progress {
     status: RehearsalStatus,
     /// The latest report of each invited phone.
     reports: FxHashMap<PhoneId, Option<RehearsalReport>>,
+    /// Newest first.
+    recent_ids: VecDeque<u64>,
 }
 
 impl Rehearsal {
-    /// Ends any other rehearsal. Returns false for a repetition of the current one.
+    /// Ends any other rehearsal. Returns false for a repetition of the current one, or of a recent one.
     pub fn begin_rehearsal(&self, plan: RehearsalPlan) -> bool {
         let (rehearsal_id, mut progress) = (Some(plan.rehearsal_id), self.0.lock());
-        let is_new = progress.status.rehearsal_id != rehearsal_id;
+        let is_new = !progress.recent_ids.contains(&plan.rehearsal_id);
         if is_new {
-            let status = RehearsalStatus { rehearsal_id, is_inviting: true, ..Default::default() };
-            *progress = Progress { status, reports: Default::default() };
+            progress.status = RehearsalStatus { rehearsal_id, is_inviting: true, ..Default::default() };
+            progress.reports = Default::default();
+            progress.recent_ids.truncate(MAX_RECENT_COUNT - 1);
+            progress.recent_ids.push_front(plan.rehearsal_id);
         }
         is_new
     }

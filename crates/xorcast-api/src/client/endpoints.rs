@@ -50,6 +50,13 @@ impl ApiClient {
         self.get_json(&format!("/v1/origin-policy{query}")).await
     }
 
+    /// Returns a base revision that includes every write that was acknowledged before the call.
+    pub async fn fetch_write_revision(&self) -> Result<u64, ApiError> {
+        // The client stays with the replica of this linearizable read.
+        self.get_config().await?;
+        Ok(self.get_origin_policy(None).await?.write_revision)
+    }
+
     pub async fn send_origin_revocations(&self, token_ids: &[u64]) -> Result<(), ApiError> {
         self.send_json(Method::POST, crate::ORIGIN_REVOCATIONS_PATH, &token_ids).await
     }
@@ -74,11 +81,16 @@ impl ApiClient {
         if phase != Phase::Placement {
             return Ok(self.set_phase(phase).await?);
         }
+        let has_base_revision = self.lock_base_revision().is_some();
         match self.clone().with_wait_timeout(Duration::ZERO, |_| ()).set_phase(phase).await {
             Err(ApiError::Waiting { .. }) => self.set_phase(Phase::Closed).await?,
             result => return Ok(result?),
         }
         on_close();
+        if has_base_revision {
+            let revision = self.fetch_write_revision().await?;
+            *self.lock_base_revision() = Some(revision);
+        }
         match self.set_phase(phase).await {
             Err(ApiError::Waiting { message }) => Err(PhaseError::OnlyClosed(message)),
             result => Ok(result?),
@@ -93,6 +105,21 @@ impl ApiClient {
     /// equals that of the clip's current version creates no version.
     pub async fn publish_clips(&self, publications: &[Publication]) -> Result<Vec<Clip>, ApiError> {
         self.send_json(Method::POST, "/v1/clips", &publications).await
+    }
+
+    /// Returns the response to an earlier attempt with the key of [`Self::with_publication_key`], if one has taken effect.
+    /// The list is empty if that response is no longer stored.
+    pub async fn find_applied_publication(&self) -> Result<Option<Vec<Clip>>, ApiError> {
+        if self.publication_key.is_none() {
+            return Ok(None);
+        }
+        match self.get_json(APPLIED_PUBLICATION_PATH).await {
+            // A repetition also waits for the confirmation.
+            Ok(true) => self.publish_clips(&[]).await.map(Some),
+            // A replica that has not been upgraded yet lacks the path.
+            Ok(false) | Err(ApiError::Rejected { status: 404, .. }) => Ok(None),
+            Err(error) => Err(error),
+        }
     }
 
     /// Changes stored versions in one commit, and returns the clips in the same order.

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
+use reqwest::header::HeaderValue;
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -77,6 +78,8 @@ pub struct ApiClient {
     probe_timeout_s: Arc<AtomicU64>,
     has_unconfirmed_write: Arc<AtomicBool>,
     base_revision: Arc<Mutex<Option<u64>>>,
+    idempotency_key: Option<HeaderValue>,
+    publication_key: Option<HeaderValue>,
     retry_timeout: Duration,
     wait_timeout: Duration,
     allows_single_copy: bool,
@@ -95,6 +98,8 @@ impl ApiClient {
             probe_timeout_s: Arc::new(MIN_PROBE_TIMEOUT.as_secs().into()),
             has_unconfirmed_write: Arc::default(),
             base_revision: Arc::default(),
+            idempotency_key: None,
+            publication_key: None,
             retry_timeout: DEFAULT_RETRY_TIMEOUT,
             wait_timeout: DEFAULT_WAIT_TIMEOUT,
             allows_single_copy: false,
@@ -133,6 +138,16 @@ impl ApiClient {
         Self { base_revision: Arc::new(Some(revision).into()), ..self }
     }
 
+    /// For a server that writes for a client, whose [`IDEMPOTENCY_KEY_HEADER`] has `key`. `None` draws a key for each write.
+    pub fn with_idempotency_key(self, key: Option<HeaderValue>) -> Self {
+        Self { idempotency_key: key, ..self }
+    }
+
+    /// Makes all publications of this client attempts of one write. See [`PUBLICATION_KEY_HEADER`].
+    pub fn with_publication_key(self, key: HeaderValue) -> Self {
+        Self { publication_key: Some(key), ..self }
+    }
+
     fn lock_base_revision(&self) -> MutexGuard<'_, Option<u64>> {
         self.base_revision.lock().expect("no holder of base_revision panics")
     }
@@ -161,7 +176,10 @@ impl ApiClient {
         path: &str,
         add_body: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Response, ApiError> {
-        let (start_time, key) = (Instant::now(), hex::encode(xorcast_net::generate_random_bytes::<16>()));
+        let start_time = Instant::now();
+        let key = self.idempotency_key.clone().unwrap_or_else(|| {
+            hex::encode(xorcast_net::generate_random_bytes::<16>()).try_into().expect("digits are valid in a header")
+        });
         let base_revision = *self.lock_base_revision();
         let add_revision = |request: RequestBuilder| match base_revision {
             Some(revision) => request.header(crate::BASE_REVISION_HEADER, revision),
@@ -243,7 +261,11 @@ impl ApiClient {
     }
 
     fn build_request(&self, index: usize, method: Method, path: &str) -> RequestBuilder {
-        self.http_client.request(method, format!("{}{path}", self.base_urls[index])).bearer_auth(&self.token)
+        let request = self.http_client.request(method, format!("{}{path}", self.base_urls[index]));
+        match &self.publication_key {
+            Some(key) => request.bearer_auth(&self.token).header(PUBLICATION_KEY_HEADER, key),
+            None => request.bearer_auth(&self.token),
+        }
     }
 }
 
