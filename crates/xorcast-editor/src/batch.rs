@@ -21,7 +21,6 @@ pub struct Batch {
     later_takedowns: BTreeMap<String, u32>,
     /// What remains of the catalog's limit after the batch.
     pub(crate) free_poster_bytes: usize,
-    pub(crate) generated_files: Vec<tempfile::TempPath>,
     /// Consequences that the editor may not expect.
     pub warnings: Vec<String>,
 }
@@ -114,15 +113,7 @@ impl Batch {
         warnings
             .extend(list_similar_id_warnings(drafts.iter().map(|draft| &draft.clip_id), catalog.keys().chain(new_ids)));
         let findings = clips.iter().map(|clip| (clip.clip_id.clone(), CatalogFinding::new(clip, takedowns))).collect();
-        Ok(Self {
-            findings,
-            clips,
-            other_weights: Vec::new(),
-            later_takedowns,
-            free_poster_bytes,
-            generated_files: Vec::new(),
-            warnings,
-        })
+        Ok(Self { findings, clips, other_weights: Vec::new(), later_takedowns, free_poster_bytes, warnings })
     }
 
     /// Follows a low rendition that the clip at `index` has got since its check.

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::stream::{self, StreamExt, TryStreamExt};
-use tempfile::NamedTempFile;
 use xorcast_api::{
     ApiClient, BatchPart, Clip, ClipDetails, ClipUpdate, Forecast, KnownClipIds, LowRendition, MAX_BODY_BYTES,
     MIN_COPY_COUNT, Phase, Publication,
@@ -19,6 +18,7 @@ use crate::catalog_index::CatalogIndex;
 use crate::checked_clip::CheckedClip;
 use crate::commit::commit_in_parts;
 use crate::media_file::{MediaFile, get_stored_duration};
+use crate::temporary_file::TemporaryFile;
 use crate::{Batch, Draft, DraftError, EditorError};
 
 const MAX_CONCURRENT_UPLOADS: usize = 4;
@@ -286,14 +286,15 @@ impl Editor {
     async fn segment_files(
         &self,
         clip: &Clip,
-        temporary_file: &NamedTempFile,
-        low_file: Option<NamedTempFile>,
+        temporary_file: &TemporaryFile,
+        low_file: Option<TemporaryFile>,
         duration: Option<Duration>,
     ) -> Result<ClipUpdate, DraftError> {
-        let file = MediaFile::probe(temporary_file.path(), self.geometry, duration.or(get_stored_duration(clip)))?;
+        let file = MediaFile::probe(temporary_file.get_path(), self.geometry, duration.or(get_stored_duration(clip)))?;
         let manifest = if file.playback.is_some() { Some(file.upload_content(&self.publisher).await?) } else { None };
-        let mut low =
-            low_file.as_ref().and_then(|low| MediaFile::probe(low.path(), self.geometry, file.summary.duration).ok());
+        let mut low = low_file
+            .as_ref()
+            .and_then(|low| MediaFile::probe(low.get_path(), self.geometry, file.summary.duration).ok());
         low.take_if(|low| low.playback.is_none() || check_low_rendition(&low.summary, &file.summary).is_err());
         low.iter_mut().for_each(|low| low.adopt_duration(file.summary.duration));
         let low_rendition = match low {
@@ -313,10 +314,10 @@ impl Editor {
         Ok(build_update(clip, manifest, details))
     }
 
-    pub(crate) async fn download_clip(&self, clip: &Clip) -> Result<NamedTempFile, EditorError> {
+    pub(crate) async fn download_clip(&self, clip: &Clip) -> Result<TemporaryFile, EditorError> {
         let file =
-            NamedTempFile::new().map_err(DraftError::TemporaryFile).map_err(EditorError::for_clip(&clip.clip_id))?;
-        self.publisher.download_clip(clip, file.path()).await.map_err(EditorError::for_clip(&clip.clip_id))?;
+            TemporaryFile::new().map_err(DraftError::TemporaryFile).map_err(EditorError::for_clip(&clip.clip_id))?;
+        self.publisher.download_clip(clip, file.get_path()).await.map_err(EditorError::for_clip(&clip.clip_id))?;
         Ok(file)
     }
 }

@@ -28,6 +28,7 @@ mod source_file;
 mod subtitles;
 mod table;
 mod take_down;
+mod temporary_file;
 mod validation;
 
 pub use batch::{Batch, CatalogFinding};

@@ -5,7 +5,6 @@ use std::io::{BufWriter, Read, Seek, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use tempfile::NamedTempFile;
 use xorcast_api::Clip;
 use xorcast_coding::validate_clip_size;
 use xorcast_media::{Edit, Media, MediaError, inspect_file, probe_media};
@@ -17,6 +16,7 @@ use crate::DraftError;
 use crate::content::Concatenation;
 use crate::hls::{PlaylistFile, build_archive};
 use crate::source_file::SourceFile;
+use crate::temporary_file::TemporaryFile;
 
 /// An index changes the file's hash, so it is added only if it divides the first segment by this much.
 const MIN_INDEX_GAIN: u32 = 2;
@@ -33,7 +33,9 @@ pub(crate) struct MediaFile {
     /// The duration that version 0.3 stored for such a file.
     former_duration: Option<Duration>,
     /// The files that the clip's bytes come from, as they were before the checks.
-    sources: Vec<SourceFile>,
+    pub(crate) sources: Vec<SourceFile>,
+    /// The file at `path`, if this process has generated it.
+    _generated_file: Option<TemporaryFile>,
     /// The clip's bytes, unless they are those of `path`.
     content: Option<Concatenation>,
     /// The edits that would add an index to a fragmented MP4 file.
@@ -73,6 +75,7 @@ impl MediaFile {
                 member_truncation: None,
             },
             sources,
+            _generated_file: None,
             playback,
             has_slow_start: media.has_slow_start,
             has_open_picture_groups: media.has_open_picture_groups,
@@ -80,6 +83,12 @@ impl MediaFile {
             content: None,
             index_edits: media.index_edits,
         })
+    }
+
+    pub(crate) fn probe_generated(file: TemporaryFile, geometry: Geometry) -> Result<Self, DraftError> {
+        let mut probed = Self::probe(file.get_path(), geometry, None)?;
+        probed.summary.name = "from ffmpeg".to_owned();
+        Ok(Self { _generated_file: Some(file), ..probed })
     }
 
     /// Returns the clip of one `variant` of the playlist at `path`.
@@ -107,6 +116,7 @@ impl MediaFile {
             has_open_picture_groups: false,
             former_duration: None,
             sources: archive.sources,
+            _generated_file: None,
             content: Some(archive.content),
             index_edits: None,
         })
@@ -162,17 +172,16 @@ impl MediaFile {
 
     async fn send_content(&self, publisher: &Publisher) -> Result<Signed<Manifest>, DraftError> {
         let write_content = |mut content: Concatenation| {
-            let file = NamedTempFile::new()?;
-            let mut writer = BufWriter::with_capacity(COPY_BUFFER_BYTES, file.as_file());
+            let file = TemporaryFile::new()?;
+            let mut writer = BufWriter::with_capacity(COPY_BUFFER_BYTES, File::create(file.get_path())?);
             std::io::copy(&mut content, &mut writer).and_then(|_| writer.flush())?;
-            drop(writer);
             Ok(file)
         };
         let content = self.content.as_ref().map(Concatenation::clone_from_start);
         let joined = tokio::task::spawn_blocking(move || content.map(write_content).transpose()).await;
-        let joined: Option<NamedTempFile> =
+        let joined: Option<TemporaryFile> =
             joined.expect("copying does not panic").map_err(DraftError::TemporaryFile)?;
-        let path = joined.as_ref().map_or(self.path.as_path(), NamedTempFile::path);
+        let path = joined.as_ref().map_or(self.path.as_path(), TemporaryFile::get_path);
         Ok(publisher.upload_clip(&ClipContent::File(path.to_owned()), self.playback.as_ref()).await?)
     }
 

@@ -16,8 +16,18 @@ const SCALED_SIDE_PIXELS: u32 = 640;
 pub(crate) const MAX_SCALED_BYTES: usize = 40_000;
 const JPEG_QUALITY: u8 = 70;
 
-/// Returns the file unchanged if it is within [`MAX_POSTER_BYTES`] and [`MAX_POSTER_SIDE_PIXELS`], and otherwise scaled.
+/// Loads an image that an editor has chosen, even if it is a copy of a generated poster.
 pub(crate) fn load_poster(path: &Path) -> ImageResult<Poster> {
+    Ok(load_image(path, MAX_POSTER_BYTES)?.remove_generated_mark())
+}
+
+/// Loads a JPEG file that ffmpeg has written.
+pub(crate) fn load_generated_poster(path: &Path) -> ImageResult<Poster> {
+    Ok(load_image(path, MAX_POSTER_BYTES - Poster::GENERATED_MARK.len())?.add_generated_mark())
+}
+
+/// Returns the file unchanged if it is within `max_bytes` and [`MAX_POSTER_SIDE_PIXELS`], and otherwise scaled.
+fn load_image(path: &Path, max_bytes: usize) -> ImageResult<Poster> {
     // Any other file, such as a video, is refused before it is read whole.
     image::ImageReader::new(std::io::BufReader::new(std::fs::File::open(path)?))
         .with_guessed_format()?
@@ -25,7 +35,7 @@ pub(crate) fn load_poster(path: &Path) -> ImageResult<Poster> {
     let data = std::fs::read(path)?;
     let DecodedPoster { media_type, image, icc_profile } = decode_poster(&data, None)?;
     let side_pixels = image.width().max(image.height());
-    if data.len() <= MAX_POSTER_BYTES && side_pixels <= MAX_POSTER_SIDE_PIXELS {
+    if data.len() <= max_bytes && side_pixels <= MAX_POSTER_SIDE_PIXELS {
         return Ok(Poster { media_type, data: data.into() });
     }
     let side_pixels = side_pixels.min(SCALED_SIDE_PIXELS);

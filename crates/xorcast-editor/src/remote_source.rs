@@ -11,6 +11,7 @@ use xorcast_coding::validate_clip_size;
 use xorcast_proto::Geometry;
 
 use crate::EditorError;
+use crate::temporary_file::TemporaryFile;
 
 /// The path that stands for standard input.
 pub const STANDARD_INPUT: &str = "-";
@@ -19,13 +20,19 @@ const READ_BYTES: usize = 1 << 20;
 /// Dropping it deletes the copies.
 pub struct LocalCopies {
     geometry: Geometry,
-    directories: Vec<TempDir>,
+    copies: Vec<LocalCopy>,
+}
+
+struct LocalCopy {
+    /// Has only a symbolic link that gives `_file` its name.
+    directory: TempDir,
+    _file: TemporaryFile,
 }
 
 impl LocalCopies {
     /// `geometry` limits the size of a copy to that of a clip.
     pub fn new(geometry: Geometry) -> Self {
-        Self { geometry, directories: Vec::new() }
+        Self { geometry, copies: Vec::new() }
     }
 
     /// Replaces `source` with the path of a copy, if it is [`STANDARD_INPUT`] or a URL. The copy has the URL's file name.
@@ -87,23 +94,27 @@ impl LocalCopies {
             result.map_err(|cause| io::Error::new(io::ErrorKind::FileTooLarge, cause))
         };
         check_size(announced_bytes)?;
-        let directory = TempDir::with_prefix("xorcast-")?;
-        let (path, mut chunks, mut size_bytes) = (directory.path().join(file_name), pin!(chunks), 0);
-        let mut file = tokio::io::BufWriter::with_capacity(READ_BYTES, tokio::fs::File::create(&path).await?);
+        let copy = TemporaryFile::new()?;
+        let mut chunks = pin!(chunks);
+        let mut size_bytes = 0;
+        let mut file = tokio::io::BufWriter::with_capacity(READ_BYTES, tokio::fs::File::create(copy.get_path()).await?);
         while let Some(chunk) = chunks.try_next().await? {
             size_bytes += chunk.as_ref().len() as u64;
             check_size(size_bytes)?;
             file.write_all(chunk.as_ref()).await?;
         }
         file.flush().await?;
-        self.directories.push(directory);
+        let directory = TempDir::with_prefix("xorcast-")?;
+        let path = directory.path().join(file_name);
+        std::os::unix::fs::symlink(copy.get_path(), &path)?;
+        self.copies.push(LocalCopy { directory, _file: copy });
         Ok(path)
     }
 
     /// Returns `message` without the temporary directories, which mean nothing to the editor.
     pub fn remove_directory_names(&self, message: &str) -> String {
         let remove_name =
-            |text: String, directory: &TempDir| text.replace(&format!("{}/", directory.path().display()), "");
-        self.directories.iter().fold(message.to_owned(), remove_name)
+            |text: String, copy: &LocalCopy| text.replace(&format!("{}/", copy.directory.path().display()), "");
+        self.copies.iter().fold(message.to_owned(), remove_name)
     }
 }

@@ -27,4 +27,11 @@ impl SourceFile {
         let get_state = |metadata: &Metadata| (metadata.ino(), metadata.len(), metadata.modified().ok());
         !self.path.metadata().is_ok_and(|metadata| get_state(&metadata) == get_state(&self.metadata))
     }
+
+    /// Like [`Self::has_changed`], but also true after a write that has restored the modification time, and after a
+    /// change of the permissions.
+    pub(crate) fn may_have_changed(&self) -> bool {
+        let get_ctime = |metadata: &Metadata| (metadata.ctime(), metadata.ctime_nsec());
+        self.has_changed() || !self.path.metadata().is_ok_and(|new| get_ctime(&new) == get_ctime(&self.metadata))
+    }
 }

@@ -22,7 +22,7 @@ impl Editor {
         let mut members = BTreeMap::new();
         for clip in catalog.iter().filter(is_lone_playlist) {
             let file = self.download_clip(clip).await.map_err(|cause| EditorError::FilesRemain(Box::new(cause)))?;
-            let Ok(playlist) = PlaylistFile::read(file.path()) else { continue };
+            let Ok(playlist) = PlaylistFile::read(file.get_path()) else { continue };
             let find_clip = |uri: &String| {
                 let name = resolve_uri(&clip.clip_id, uri).ok()?;
                 stored_ids

@@ -213,7 +213,8 @@ pub fn create_https_client_builder(
 pub fn build_public_client() -> reqwest::Result<reqwest::Client> {
     install_default_provider();
     let builder = reqwest::Client::builder().user_agent(concat!("xorcast/", env!("CARGO_PKG_VERSION")));
-    builder.connect_timeout(HANDSHAKE_TIMEOUT).read_timeout(crate::HTTP_BODY_TIMEOUT).build()
+    // `Referer` would disclose a presigned URL to the target of a redirect.
+    builder.referer(false).connect_timeout(HANDSHAKE_TIMEOUT).read_timeout(crate::HTTP_BODY_TIMEOUT).build()
 }
 
 /// Returns a plain HTTP client, for a phone's loopback gateway.

@@ -101,6 +101,8 @@ impl VenueState {
             duration_s: manifest.playback.as_ref().map(|playback| playback.duration.as_secs_f64()),
             title: details.and_then(|clip| clip.title.clone()),
             poster_bytes: details.and_then(|clip| Some(clip.poster.as_ref()?.1.data.len())),
+            has_generated_poster: self.command_level >= crate::CommandLevel::VERSION_0_6
+                && details.and_then(|clip| clip.poster.as_ref()).is_some_and(|(_, poster)| poster.is_generated()),
             low_rendition: self.get_low_rendition(content).map(|low| Box::new(self.describe_version(clip_id, low))),
             subtitle_languages: details
                 .iter()

@@ -9,6 +9,8 @@ mod attendance;
 mod blocked_replica;
 #[cfg(target_os = "linux")]
 mod cdn;
+#[cfg(target_os = "linux")]
+mod generated_files;
 mod histories;
 #[cfg(target_os = "linux")]
 mod lost_changes;

@@ -2,23 +2,25 @@
 //!
 //! A failure is only a warning, and without ffmpeg nothing is generated: the clip is valid without either file.
 
+mod ffmpeg;
+mod tracks;
+
 use std::io;
-use std::path::PathBuf;
-use std::process::Stdio;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use futures_util::future::OptionFuture;
 use futures_util::stream::{self, StreamExt};
-use rustix::process::{Pid, setpriority_process};
-use tempfile::{NamedTempFile, TempPath};
-use tokio::process::Command;
 use xorcast_api::{Clip, ClipDetails, ClipUpdate, LowRendition, Poster};
-use xorcast_proto::{Geometry, MediaType};
+use xorcast_proto::{Geometry, MAX_POSTER_BYTES, MAX_TOTAL_POSTER_BYTES, MediaType};
 use xorcast_validation::{FileSummary, check_low_rendition};
 
+use self::ffmpeg::Input;
+use self::tracks::Tracks;
 use crate::checked_clip::CheckedClip;
 use crate::media_file::MediaFile;
-use crate::poster::{MAX_SCALED_BYTES, load_poster};
+use crate::poster::{MAX_SCALED_BYTES, load_generated_poster};
+use crate::source_file::SourceFile;
 use crate::{Batch, Editor, PublicationEvent};
 
 /// The original's bit rate divided by the low rendition's.
@@ -30,17 +32,13 @@ const AUDIO_KBIT_S: f64 = 48.0;
 const SIDES_BY_RATE: [(f64, u32); 4] = [(2000.0, 720), (1000.0, 540), (500.0, 360), (0.0, 270)];
 /// One ffmpeg process uses several cores.
 const MAX_CONCURRENT_CLIPS: usize = 2;
-/// An origin's delivery takes precedence.
-const NICENESS: i32 = 10;
-/// ffmpeg gets this long, and [`TIMEOUT_PER_DURATION`] times the clip's duration.
-const MIN_TIMEOUT: Duration = Duration::from_mins(1);
-const TIMEOUT_PER_DURATION: u32 = 10;
 
 /// An original that ffmpeg can read.
 pub(crate) struct Video {
     path: PathBuf,
     summary: FileSummary,
-    /// It is forced, so that no content can make ffmpeg open other files.
+    /// The state of `path` before the checks.
+    sources: Vec<SourceFile>,
     demuxer: &'static str,
     duration: Duration,
 }
@@ -57,6 +55,7 @@ impl Video {
         Some(Self {
             path: file.path.clone(),
             summary: file.summary.clone(),
+            sources: file.sources.clone(),
             demuxer,
             duration: file.summary.facts.duration.filter(|duration| !duration.is_zero())?,
         })
@@ -68,51 +67,49 @@ impl Video {
     }
 
     async fn generate_poster(&self) -> io::Result<Poster> {
+        let input = self.create_input(&self.path);
+        let tracks = Tracks::select(&input).await?;
+        let factor = "min(1,640/max(iw*sar,ih))";
+        let filters = tracks.format_poster_filters(&format!("'max(1,iw*sar*{factor})':'max(1,ih*{factor})'"));
+        let options = format!("{} -frames:v 1 -vf {filters},setsar=1 -q:v 6 -f mjpeg", tracks.format_video_map());
         // Many clips fade in. An MPEG-TS file has no index, so the position is an option of the output.
         let position_s = (self.duration.as_secs_f64() / 4.0).min(1.0);
-        let scale = "scale=iw*sar:ih,scale='min(640,iw)':'min(640,ih)':force_original_aspect_ratio=decrease";
-        let options = format!("-map 0:V:0 -ss {position_s} -frames:v 1 -vf {scale} -q:v 6 -f mjpeg");
-        load_poster(&self.run_ffmpeg(&options, ".jpg").await?).map_err(io::Error::other)
+        let mut file = input.run_ffmpeg(&format!("-ss {position_s} {options}")).await?;
+        // The video track ends before `position_s`.
+        if file.get_path().metadata()?.len() == 0 {
+            file = input.run_ffmpeg(&options).await?;
+        }
+        load_generated_poster(file.get_path()).map_err(io::Error::other)
     }
 
-    async fn generate_low_rendition(&self, kbit_s: f64, geometry: Geometry) -> io::Result<(MediaFile, TempPath)> {
+    /// `path` is the video's own, or that of a copy.
+    async fn generate_low_rendition(&self, path: &Path, kbit_s: f64, geometry: Geometry) -> io::Result<MediaFile> {
+        let input = self.create_input(path);
+        let tracks = Tracks::select(&input).await?;
         let video_kbit_s = (kbit_s - AUDIO_KBIT_S).round();
         let (_, side) = SIDES_BY_RATE.into_iter().find(|&(rate, _)| video_kbit_s >= rate).expect("the last rate is 0");
         let factor = format!("min(1,{side}/min(iw,ih))");
+        let scale_options = format!("'2*trunc(iw*{factor}/2)':'2*trunc(ih*{factor}/2)':flags=bilinear");
         let options = format!(
-            "-map 0:V:0 -map 0:a:0? -map_metadata -1 -map_chapters -1 \
-             -vf scale='2*trunc(iw*{factor}/2)':'2*trunc(ih*{factor}/2)':flags=bilinear -fpsmax 30 -pix_fmt yuv420p \
+            "{} {} -map_metadata -1 -map_chapters -1 -vf {} -fpsmax 30 \
              -c:v libx264 -preset veryfast -b:v {video_kbit_s}k -maxrate {video_kbit_s}k -bufsize {video_kbit_s}k \
-             -force_key_frames expr:gte(t,2*n_forced) -c:a aac -ac 2 -b:a {AUDIO_KBIT_S}k -movflags +faststart -f mp4"
+             -force_key_frames expr:gte(t,2*n_forced) -c:a aac -ac 2 -b:a {AUDIO_KBIT_S}k -movflags +faststart -f mp4",
+            tracks.format_video_map(),
+            tracks.format_audio_map(),
+            tracks.format_low_rendition_filters(&scale_options),
         );
-        let path = self.run_ffmpeg(&options, ".mp4").await?;
-        let file = MediaFile::probe(&path, geometry, None).map_err(io::Error::other)?;
+        let file = MediaFile::probe_generated(input.run_ffmpeg(&options).await?, geometry).map_err(io::Error::other)?;
         check_low_rendition(&file.summary, &self.summary).map_err(io::Error::other)?;
-        Ok((file, path))
+        Ok(file)
     }
 
-    /// Returns the output file. Spaces separate the `output_options`.
-    async fn run_ffmpeg(&self, output_options: &str, suffix: &str) -> io::Result<TempPath> {
-        let output_path = NamedTempFile::with_suffix(suffix)?.into_temp_path();
-        let mut command = Command::new("ffmpeg");
-        command.args(["-nostdin", "-y", "-v", "error", "-f", self.demuxer, "-i"]).arg(std::path::absolute(&self.path)?);
-        command.args(output_options.split(' ')).arg(std::path::absolute(&output_path)?);
-        let child =
-            command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::piped()).kill_on_drop(true).spawn()?;
-        _ = child.id().and_then(|id| Pid::from_raw(id as i32)).map(|pid| setpriority_process(Some(pid), NICENESS));
-        let timeout = MIN_TIMEOUT + self.duration * TIMEOUT_PER_DURATION;
-        let output = tokio::time::timeout(timeout, child.wait_with_output()).await??;
-        if !output.status.success() {
-            let message = String::from_utf8_lossy(&output.stderr);
-            return Err(io::Error::other(format!("ffmpeg: {}", message.lines().last().unwrap_or("no message"))));
-        }
-        Ok(output_path)
+    fn create_input<'a>(&self, path: &'a Path) -> Input<'a> {
+        Input { path, demuxer: self.demuxer, duration: self.duration }
     }
 }
 
-/// Returns no warning if ffmpeg is not installed.
-fn describe_failure(file_kind: &str, clip_id: &str, error: &io::Error) -> Option<String> {
-    (error.kind() != io::ErrorKind::NotFound).then(|| format!("cannot generate a {file_kind} for {clip_id:?}: {error}"))
+fn describe_failure(file_kind: &str, clip_id: &str, error: &io::Error) -> String {
+    format!("cannot generate a {file_kind} for {clip_id:?}: {error}")
 }
 
 impl CheckedClip {
@@ -125,7 +122,8 @@ impl CheckedClip {
     }
 
     fn has_poster(&self) -> bool {
-        self.details.poster.is_some() || self.current.as_ref().is_some_and(|clip| clip.poster_bytes.is_some())
+        let is_kept = |clip: &Clip| clip.poster_bytes.is_some() && (self.is_unchanged || !clip.has_generated_poster);
+        self.details.poster.is_some() || self.current.as_ref().is_some_and(is_kept)
     }
 }
 
@@ -139,6 +137,9 @@ impl Batch {
         geometry: Geometry,
         on_event: &impl Fn(PublicationEvent),
     ) -> Option<(Video, f64)> {
+        if !ffmpeg::is_installed() {
+            return None;
+        }
         let mut tasks = Vec::new();
         for (index, clip) in self.clips.iter().enumerate() {
             let needs_poster = !clip.has_poster() && self.free_poster_bytes >= MAX_SCALED_BYTES;
@@ -150,7 +151,9 @@ impl Batch {
         on_event(PublicationEvent::StageStarted { verb: "Transcoding", total_bytes });
         let results = stream::iter(tasks).map(async |(index, video, needs_poster, low_kbit_s)| {
             let poster = OptionFuture::from(needs_poster.then(|| video.generate_poster()));
-            let low = OptionFuture::from(low_kbit_s.map(|kbit_s| video.generate_low_rendition(kbit_s, geometry)));
+            let low = OptionFuture::from(
+                low_kbit_s.map(|kbit_s| video.generate_low_rendition(&video.path, kbit_s, geometry)),
+            );
             let (poster, low) = tokio::join!(poster, low);
             on_event(PublicationEvent::FileProcessed { size_bytes: video.summary.size_bytes });
             (index, poster, low)
@@ -164,19 +167,26 @@ impl Batch {
                     self.free_poster_bytes -= poster.data.len();
                     clip.details.poster = Some(poster);
                 }
-                Some(Err(error)) => self.warnings.extend(describe_failure("poster", &clip.clip_id, &error)),
+                Some(Err(error)) => self.warnings.push(describe_failure("poster", &clip.clip_id, &error)),
                 _ => {}
             }
             match low {
-                Some(Ok((mut file, path))) => {
+                Some(Ok(mut file)) => {
                     file.adopt_duration(clip.duration);
                     clip.low_rendition = Some(file);
-                    self.generated_files.push(path);
                     self.update_expected_version(index);
                 }
-                Some(Err(error)) => self.warnings.extend(describe_failure("low rendition", &clip.clip_id, &error)),
+                Some(Err(error)) => self.warnings.push(describe_failure("low rendition", &clip.clip_id, &error)),
                 None => {}
             }
+        }
+        let lacks_poster = |clip: &&CheckedClip| !clip.has_poster() && Video::from_clip(clip).is_some();
+        let missing_count = self.clips.iter().filter(lacks_poster).count();
+        if missing_count > 0 && self.free_poster_bytes < MAX_POSTER_BYTES {
+            self.warnings.push(format!(
+                "{missing_count} videos get no poster, because the posters have reached their limit of \
+                 {MAX_TOTAL_POSTER_BYTES} bytes in total"
+            ));
         }
         self.clips.first().filter(|_| self.clips.len() == 1)?.plan_low_rendition()
     }
@@ -192,7 +202,7 @@ impl Editor {
     ) {
         on_event(PublicationEvent::StageStarted { verb: "Published. Transcoding", total_bytes: clip.size_bytes });
         let update_clip = async {
-            let (mut file, _path) = video.generate_low_rendition(kbit_s, self.geometry).await?;
+            let mut file = self.transcode_published_video(clip, &video, kbit_s).await?;
             file.adopt_duration(crate::media_file::get_stored_duration(clip));
             let manifest = file.upload_content(&self.publisher).await.map_err(io::Error::other)?;
             let is_unchanged = |listed: &Clip| listed.content == clip.content && listed.low_rendition.is_none();
@@ -208,9 +218,17 @@ impl Editor {
         on_event(PublicationEvent::StageEnded);
         match result {
             Ok(updated) => updated.into_iter().for_each(|updated| *clip = updated),
-            Err(error) => describe_failure("low rendition", &clip.clip_id, &error)
-                .into_iter()
-                .for_each(|text| on_event(PublicationEvent::Warning(text))),
+            Err(error) => on_event(PublicationEvent::Warning(describe_failure("low rendition", &clip.clip_id, &error))),
         }
+    }
+
+    /// The editor may reuse the path of `video` once `clip` is listed. Then an origin's verified copy is transcoded.
+    async fn transcode_published_video(&self, clip: &Clip, video: &Video, kbit_s: f64) -> io::Result<MediaFile> {
+        let result = video.generate_low_rendition(&video.path, kbit_s, self.geometry).await;
+        if !video.sources.iter().any(SourceFile::may_have_changed) {
+            return result;
+        }
+        let copy = self.download_clip(clip).await.map_err(io::Error::other)?;
+        video.generate_low_rendition(copy.get_path(), kbit_s, self.geometry).await
     }
 }
