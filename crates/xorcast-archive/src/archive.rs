@@ -3,11 +3,12 @@
 use std::convert::Infallible;
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::select_all;
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, OwnedMutexGuard, watch};
 use tokio::time::sleep;
 
 use crate::database::ArchiveDatabase;
@@ -17,13 +18,14 @@ use crate::{ArchiveRequest, ArchiveStatus, LogUpdate, PullRequest, Transport, de
 
 /// The pause after a failed request, and after a response that the archive has rejected.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct Archive {
-    storage: Box<dyn ArchiveStorage>,
+    storage: Arc<dyn ArchiveStorage>,
     /// What has been synced.
     status: watch::Sender<ArchiveStatus>,
     /// Held during a write.
-    write_lock: Mutex<()>,
+    write_lock: Arc<Mutex<()>>,
 }
 
 impl Archive {
@@ -35,23 +37,25 @@ impl Archive {
 
     /// `status` is that of the content of `storage`.
     pub fn new(storage: impl ArchiveStorage, status: ArchiveStatus) -> Self {
-        Self { storage: Box::new(storage), status: watch::Sender::new(status), write_lock: Mutex::default() }
+        Self { storage: Arc::new(storage), status: watch::Sender::new(status), write_lock: Arc::default() }
     }
 
     pub fn get_status(&self) -> ArchiveStatus {
         self.status.borrow().clone()
     }
 
-    /// Answers an encoded [`ArchiveRequest`]. Cancel safe: a timeline that was stored but not reported binds nobody.
+    /// Answers an encoded [`ArchiveRequest`]. Cancel safe: a write that has begun finishes, and later statuses show it.
     pub async fn answer_request(&self, request: Bytes) -> io::Result<Bytes> {
         match decode_record(&request)? {
             ArchiveRequest::GetStatus => Ok(encode_record(&self.get_status())),
             ArchiveRequest::ReadLog => Ok(encode_record(&self.storage.read_log().await?)),
             ArchiveRequest::RaiseTimeline { generation_id, timeline } => {
-                let (_guard, status) = (self.write_lock.lock().await, self.get_status());
+                let guard = self.write_lock.clone().lock_owned().await;
+                let status = self.get_status();
                 if status.position.is_some() && status.generation.id == generation_id && status.timeline < timeline {
                     let status = ArchiveStatus { timeline, ..status };
-                    self.commit_change(Change { status, snapshot: None, first_kept_index: 0, entries: vec![] }).await?;
+                    let change = Change { status, snapshot: None, first_kept_index: 0, entries: vec![] };
+                    self.commit_change(guard, change).await?;
                 }
                 Ok(encode_record(&self.get_status()))
             }
@@ -61,8 +65,18 @@ impl Archive {
     /// Copies the log until storage fails. Every replica gets a request, so a new leader can answer at once.
     pub async fn pull_log(&self, origin_index: u8, replicas: &dyn Transport) -> io::Error {
         let pull = |replica| Box::pin(self.pull_from_replica(origin_index, replicas, replica));
-        let (Err(error), ..) = select_all((0..replicas.count_servers()).map(pull)).await;
-        error
+        tokio::select! {
+            (Err(error), ..) = select_all((0..replicas.count_servers()).map(pull)) => error,
+            Err(error) = self.monitor_storage() => error,
+        }
+    }
+
+    /// An archive without writes would otherwise keep reporting a position that it has lost.
+    async fn monitor_storage(&self) -> io::Result<Infallible> {
+        loop {
+            sleep(HEALTH_CHECK_INTERVAL).await;
+            self.storage.check_health().await?;
+        }
     }
 
     async fn pull_from_replica(
@@ -89,7 +103,7 @@ impl Archive {
 
     /// Returns `false` if the archive has changed since it had the status `base`, or `update` is not of its timeline.
     pub(crate) async fn store_update(&self, base: &ArchiveStatus, update: LogUpdate) -> io::Result<bool> {
-        let _guard = self.write_lock.lock().await;
+        let guard = self.write_lock.clone().lock_owned().await;
         let mut status = self.get_status();
         let is_outdated = status.get_position_in(&update.generation).is_some() && update.timeline < status.timeline;
         if status != *base || is_outdated || status.conflicts_with(&update.generation) {
@@ -115,13 +129,20 @@ impl Archive {
         }
         let entry_bytes = status.entry_bytes + entries.iter().map(|(_, entry)| entry.len() as u64).sum::<u64>();
         let status = ArchiveStatus { generation, timeline, position: Some(position), entry_bytes, ..status };
-        self.commit_change(Change { status, snapshot, first_kept_index, entries }).await.map(|()| true)
+        self.commit_change(guard, Change { status, snapshot, first_kept_index, entries }).await.map(|()| true)
     }
 
-    async fn commit_change(&self, change: Change) -> io::Result<()> {
-        let status = change.status.clone();
-        self.storage.commit_change(change).await?;
-        self.status.send_replace(status);
-        Ok(())
+    /// The task outlives a cancelled caller, so a write that is slower than the caller's timeout is needed only once.
+    async fn commit_change(&self, write_guard: OwnedMutexGuard<()>, change: Change) -> io::Result<()> {
+        let storage = self.storage.clone();
+        let status_sender = self.status.clone();
+        let write_task = tokio::spawn(async move {
+            let status = change.status.clone();
+            storage.commit_change(change).await?;
+            status_sender.send_replace(status);
+            drop(write_guard);
+            Ok(())
+        });
+        write_task.await?
     }
 }

@@ -2,20 +2,22 @@
 //!
 //! | File | Content |
 //! | --- | --- |
-//! | `log.redb` | the status, the latest snapshot and the entries |
+//! | `log.redb` | the status, the latest snapshot, and the entries with their checksums |
 //! | `abandoned-*.redb` | the database of a replaced generation, if the restore has not replayed all of it |
 
 use std::error::Error;
-use std::fs::{self, File};
+use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use redb::backends::InMemoryBackend;
+use redb::{Database, DatabaseError, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition, TableError};
 use tokio::sync::Mutex;
 
+use crate::database_file::{DatabaseFile, create_builder};
 use crate::{ArchiveStatus, ArchiveStorage, ArchivedLog, Change, decode_record, encode_record};
 
 pub const DATABASE_FILE: &str = "log.redb";
@@ -23,7 +25,9 @@ const ABANDONED_PREFIX: &str = "abandoned-";
 /// The snapshot has its own table, so that a write of the status does not copy it.
 const STATUS_TABLE: TableDefinition<(), &[u8]> = TableDefinition::new("status");
 const SNAPSHOT_TABLE: TableDefinition<(), &[u8]> = TableDefinition::new("snapshot");
-const ENTRY_TABLE: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
+pub(crate) const ENTRY_TABLE: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
+/// A write gives a damaged page a valid checksum when it copies it, so each entry has its own. Those of 0.5.0 have none.
+const CHECKSUM_TABLE: TableDefinition<u64, u64> = TableDefinition::new("entry_checksums");
 /// Only a recovery reads the database.
 const CACHE_BYTES: usize = 4 << 20;
 
@@ -31,16 +35,17 @@ type DatabaseResult<T> = Result<T, Box<dyn Error>>;
 
 pub struct ArchiveDatabase {
     path: PathBuf,
-    database: Arc<Mutex<Database>>,
+    /// After a failure, every operation repeats its message. The next [`Self::open`] verifies the file.
+    file: Arc<Mutex<Result<DatabaseFile, String>>>,
 }
 
 impl ArchiveDatabase {
     pub fn open(directory: &Path) -> io::Result<(Self, ArchiveStatus)> {
         let path = directory.join(DATABASE_FILE);
         let open_database = || -> DatabaseResult<_> {
-            let database = create_database(&path)?;
-            let status = read_status(&database)?;
-            Ok((Self { path: path.clone(), database: Arc::new(Mutex::new(database)) }, status))
+            let file = open_file(&path)?;
+            let status = read_content(&file.database)?.status;
+            Ok((Self { path: path.clone(), file: Arc::new(Mutex::new(Ok(file))) }, status))
         };
         open_database().map_err(describe_error("open", &path))
     }
@@ -49,11 +54,19 @@ impl ArchiveDatabase {
     fn run_operation<T: Send + 'static>(
         &self,
         verb: &'static str,
-        operation: impl FnOnce(&mut Database, &Path) -> DatabaseResult<T> + Send + 'static,
+        operation: impl FnOnce(&mut DatabaseFile) -> DatabaseResult<T> + Send + 'static,
     ) -> BoxFuture<'_, io::Result<T>> {
         Box::pin(async move {
-            let (mut database, path) = (self.database.clone().lock_owned().await, self.path.clone());
-            let run = move || operation(&mut database, &path).map_err(describe_error(verb, &path));
+            let mut state = self.file.clone().lock_owned().await;
+            let path = self.path.clone();
+            let run = move || {
+                let file = state.as_mut().map_err(|message| io::Error::other(message.clone()))?;
+                let result = operation(file).map_err(describe_error(verb, &path));
+                if let Err(error) = &result {
+                    *state = Err(error.to_string());
+                }
+                result
+            };
             tokio::task::spawn_blocking(run).await?
         })
     }
@@ -61,34 +74,46 @@ impl ArchiveDatabase {
 
 impl ArchiveStorage for ArchiveDatabase {
     fn commit_change(&self, change: Change) -> BoxFuture<'_, io::Result<()>> {
-        self.run_operation("write", move |database, _| {
-            let transaction = database.begin_write()?;
+        self.run_operation("write", move |file| {
+            let transaction = file.database.begin_write()?;
             transaction.open_table(STATUS_TABLE)?.insert((), &*encode_record(&change.status))?;
             if let Some(snapshot) = &change.snapshot {
                 transaction.open_table(SNAPSHOT_TABLE)?.insert((), &**snapshot)?;
             }
             let mut entries = transaction.open_table(ENTRY_TABLE)?;
+            let mut checksums = transaction.open_table(CHECKSUM_TABLE)?;
             entries.retain_in(..change.first_kept_index, |_, _| false)?;
+            checksums.retain_in(..change.first_kept_index, |_, _| false)?;
             for (index, entry) in &change.entries {
                 entries.insert(index, &**entry)?;
+                checksums.insert(index, compute_checksum(entry))?;
             }
-            drop(entries);
-            Ok(transaction.commit()?)
+            drop((entries, checksums));
+            Ok(file.commit_transaction(transaction)?)
         })
     }
 
     fn read_log(&self) -> BoxFuture<'_, io::Result<ArchivedLog>> {
-        self.run_operation("read", |database, _| read_content(database))
+        // redb verifies no page that it reads, and can panic on a damaged one.
+        self.run_operation("read", |file| match file.database.check_integrity()? {
+            true => read_content(&file.database),
+            false => Err("the file was damaged, and its repair can have removed the last write".into()),
+        })
     }
 
     fn set_log_aside(&self, generation_id: u64) -> BoxFuture<'_, io::Result<()>> {
-        self.run_operation("replace", move |database, path| {
+        self.run_operation("replace", move |file| {
+            let path = file.path.clone();
             let create_path =
                 |serial| path.with_file_name(format!("{ABANDONED_PREFIX}{generation_id:016x}-{serial}.redb"));
-            fs::rename(path, (1..).map(create_path).find(|path| !path.exists()).expect("the range is unbounded"))?;
-            *database = create_database(path)?;
+            fs::rename(&path, (1..).map(create_path).find(|path| !path.exists()).expect("the range is unbounded"))?;
+            *file = open_file(&path)?;
             Ok(())
         })
+    }
+
+    fn check_health(&self) -> BoxFuture<'_, io::Result<()>> {
+        self.run_operation("use", |file| Ok(file.check_path()?))
     }
 }
 
@@ -99,45 +124,58 @@ pub fn list_abandoned_logs(directory: &Path) -> Vec<PathBuf> {
     entries.map(|entry| entry.path()).collect()
 }
 
-/// Reads a database that no origin has open. `path` is its file, or the archive's directory.
+/// Reads a database that no origin has open, and never writes to it. `path` is its file, or the archive's directory.
 pub fn read_log_file(path: &Path) -> io::Result<ArchivedLog> {
     let path = if path.is_dir() { &path.join(DATABASE_FILE) } else { path };
-    let read_database = || read_content(&create_builder().open(path)?);
+    let read_database = || match create_builder(CACHE_BYTES).open_read_only(path) {
+        // The origin has not closed the file, so redb must repair it.
+        Err(DatabaseError::RepairAborted) => read_content(&open_copy_in_memory(path)?),
+        result => read_content(&result?),
+    };
     read_database().map_err(describe_error("read", path))
 }
 
-fn create_builder() -> redb::Builder {
-    let mut builder = redb::Builder::new();
-    builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
-    builder
+fn open_copy_in_memory(path: &Path) -> DatabaseResult<Database> {
+    let bytes = fs::read(path)?;
+    let backend = InMemoryBackend::new();
+    backend.set_len(bytes.len() as u64)?;
+    backend.write(0, &bytes)?;
+    Ok(create_builder(CACHE_BYTES).create_with_backend(backend)?)
 }
 
-fn create_database(path: &Path) -> DatabaseResult<Database> {
-    let directory = path.with_file_name("");
-    fs::create_dir_all(&directory)?;
-    let database = create_builder().create(path)?;
-    let transaction = database.begin_write()?;
+fn open_file(path: &Path) -> DatabaseResult<DatabaseFile> {
+    let file = DatabaseFile::open(path, CACHE_BYTES)?;
+    let transaction = file.database.begin_write()?;
     drop((transaction.open_table(STATUS_TABLE)?, transaction.open_table(SNAPSHOT_TABLE)?));
-    drop(transaction.open_table(ENTRY_TABLE)?);
-    transaction.commit()?;
-    for synced_directory in [directory.join(".."), directory] {
-        File::open(synced_directory)?.sync_all()?;
-    }
-    Ok(database)
+    drop((transaction.open_table(ENTRY_TABLE)?, transaction.open_table(CHECKSUM_TABLE)?));
+    file.commit_transaction(transaction)?;
+    Ok(file)
 }
 
-fn read_status(database: &Database) -> DatabaseResult<ArchiveStatus> {
-    let table = database.begin_read()?.open_table(STATUS_TABLE)?;
-    Ok(table.get(())?.map(|bytes| decode_record(bytes.value())).transpose()?.unwrap_or_default())
-}
-
-fn read_content(database: &Database) -> DatabaseResult<ArchivedLog> {
+fn read_content(database: &impl ReadableDatabase) -> DatabaseResult<ArchivedLog> {
     let transaction = database.begin_read()?;
+    let status_table = transaction.open_table(STATUS_TABLE)?;
+    let status = status_table.get(())?.map(|bytes| decode_record(bytes.value())).transpose()?.unwrap_or_default();
     let snapshot = transaction.open_table(SNAPSHOT_TABLE)?.get(())?.map(|bytes| Bytes::copy_from_slice(bytes.value()));
-    let entry_table = transaction.open_table(ENTRY_TABLE)?;
-    let rows = entry_table.iter()?;
-    let entries = rows.map(|row| row.map(|(index, bytes)| (index.value(), Bytes::copy_from_slice(bytes.value()))));
-    Ok(ArchivedLog { status: read_status(database)?, snapshot, entries: entries.collect::<Result<_, _>>()? })
+    let checksums = match transaction.open_table(CHECKSUM_TABLE) {
+        Err(TableError::TableDoesNotExist(_)) => None,
+        result => Some(result?),
+    };
+    let mut entries = Vec::new();
+    for row in transaction.open_table(ENTRY_TABLE)?.iter()? {
+        let (index, bytes) = row?;
+        let checksum = checksums.as_ref().map(|table| table.get(index.value())).transpose()?.flatten();
+        if checksum.is_some_and(|checksum| checksum.value() != compute_checksum(bytes.value())) {
+            return Err(format!("entry {} is damaged: its checksum does not match", index.value()).into());
+        }
+        entries.push((index.value(), Bytes::copy_from_slice(bytes.value())));
+    }
+    Ok(ArchivedLog { status, snapshot, entries })
+}
+
+fn compute_checksum(entry: &[u8]) -> u64 {
+    let hash = blake3::hash(entry);
+    u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
 }
 
 fn describe_error(verb: &str, path: &Path) -> impl Fn(Box<dyn Error>) -> io::Error {

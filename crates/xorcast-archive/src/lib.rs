@@ -6,6 +6,7 @@
 
 mod archive;
 mod database;
+mod database_file;
 mod generation;
 mod log_position;
 mod protocol;
@@ -15,6 +16,7 @@ mod tests;
 
 pub use archive::Archive;
 pub use database::{DATABASE_FILE, list_abandoned_logs, read_log_file};
+pub use database_file::DatabaseFile;
 pub use generation::Generation;
 pub use log_position::LogPosition;
 pub use protocol::{

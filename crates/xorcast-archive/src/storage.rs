@@ -25,4 +25,7 @@ pub trait ArchiveStorage: Send + Sync + 'static {
 
     /// Keeps the content, which is of the generation `generation_id`, elsewhere, and leaves the storage empty.
     fn set_log_aside(&self, generation_id: u64) -> BoxFuture<'_, io::Result<()>>;
+
+    /// Fails if a restart would not find the content, or if an operation has shown it to be damaged.
+    fn check_health(&self) -> BoxFuture<'_, io::Result<()>>;
 }

@@ -5,6 +5,8 @@ use tempfile::tempdir;
 
 use crate::*;
 
+mod file_faults;
+
 fn create_update(generation: &Generation, snapshot_index: Option<u64>, indexes: RangeInclusive<u64>) -> LogUpdate {
     let create_item = |index: u64| (index, Bytes::from(index.to_string()));
     LogUpdate {

@@ -121,14 +121,16 @@ impl Application for SharedVenue {
         Box::new(move || (FORMAT_VERSION, encode_stored(&state)))
     }
 
-    fn restore_state(&self, format_version: u32, bytes: &[u8]) -> io::Result<()> {
+    fn decode_state(&self, format_version: u32, bytes: &[u8]) -> io::Result<impl FnOnce()> {
         let old_state = (format_version < FORMAT_VERSION)
             .then(|| LegacyState::decode_state(format_version, bytes))
             .transpose()
             .map_err(io::Error::other)?;
         let state = old_state.clone().map_or_else(|| decode_stored(bytes), |old_state| Ok(old_state.into()));
-        self.replace_state(state.map_err(io::Error::other)?);
-        *self.legacy_state.lock() = old_state;
-        Ok(())
+        let state = state.map_err(io::Error::other)?;
+        Ok(move || {
+            self.replace_state(state);
+            *self.legacy_state.lock() = old_state;
+        })
     }
 }

@@ -119,10 +119,14 @@ impl<A: Application> RaftNode<A> {
         // Raft's own read would stop the application of entries for its duration.
         let files = self.files.clone();
         let snapshot = match sends_snapshot {
-            true => run_blocking(move || read_snapshot_bytes(&*files)).await??,
+            true => run_blocking(move || read_snapshot_bytes(&*files)).await?.unwrap_or_default(),
             false => None,
         };
         let snapshot_index = snapshot.as_ref().map(|&(index, _)| index);
+        if sends_snapshot && snapshot_index < metrics.snapshot.map(|log_id| log_id.index) {
+            // Raft's read replaces a file that is missing, outdated or damaged.
+            return raft.get_snapshot().await.map(|_| None).map_err(io::Error::other);
+        }
         if let Some(index) = snapshot_index.filter(|_| has_gap || position.is_none()) {
             first_index = index + 1;
         }

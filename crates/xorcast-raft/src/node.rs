@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
-use openraft::{Config, Instant, RaftLogReader, RaftMetrics, SnapshotPolicy};
+use openraft::{Config, Instant, RaftMetrics, SnapshotPolicy};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce, watch};
 use xorcast_archive::{Generation, Transport};
@@ -269,13 +269,7 @@ impl<A: Application> RaftNode<A> {
     /// Applies the snapshot and the entries that are known to be committed, which needs no other replica.
     async fn load_state(&self, application: Arc<A>) -> io::Result<StateMachine<A>> {
         let mut machine = StateMachine::open(application, self.files.clone(), self.history.clone()).await?;
-        self.log_store.skip_to(machine.get_last_applied()).await?;
-        if let Some(committed) = self.log_store.get_progress().committed {
-            let first_index = machine.get_last_applied().map_or(0, |log_id| log_id.index + 1);
-            machine
-                .apply_entries(self.log_store.clone().try_get_log_entries(first_index..=committed.index).await?)
-                .await?;
-        }
+        machine.load_log(&self.log_store).await?;
         self.loaded_voter_count.store(machine.count_voters(), Ordering::Relaxed);
         self.is_loaded.send_replace(true);
         Ok(machine)

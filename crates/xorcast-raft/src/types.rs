@@ -97,7 +97,8 @@ pub trait Application: Send + Sync + 'static {
     /// Captures the current state. The returned function encodes it while later commands are applied.
     fn capture_state(&self) -> StateEncoder;
 
-    fn restore_state(&self, format_version: u32, bytes: &[u8]) -> io::Result<()>;
+    /// Decodes a captured state. The returned function makes it the current one.
+    fn decode_state(&self, format_version: u32, bytes: &[u8]) -> io::Result<impl FnOnce()>;
 }
 
 /// Returns a format version and the state in that format.

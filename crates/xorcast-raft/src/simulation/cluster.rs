@@ -63,9 +63,9 @@ impl Application for WriteList {
         Box::new(move || (FORMAT_VERSION, encode_message(&writes)))
     }
 
-    fn restore_state(&self, _: u32, bytes: &[u8]) -> io::Result<()> {
-        *self.0.lock() = decode_message(bytes).map_err(io::Error::other)?;
-        Ok(())
+    fn decode_state(&self, _: u32, bytes: &[u8]) -> io::Result<impl FnOnce()> {
+        let writes = decode_message(bytes).map_err(io::Error::other)?;
+        Ok(move || *self.0.lock() = writes)
     }
 }
 

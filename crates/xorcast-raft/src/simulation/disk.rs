@@ -131,4 +131,8 @@ impl ArchiveStorage for Mount<ArchivedLog> {
     fn set_log_aside(&self, _: u64) -> BoxFuture<'_, io::Result<()>> {
         Box::pin(self.write_with_sync(|log| *log = ArchivedLog::default()))
     }
+
+    fn check_health(&self) -> BoxFuture<'_, io::Result<()>> {
+        Box::pin(async { self.access(|_| ()) })
+    }
 }

@@ -3,19 +3,21 @@
 use std::collections::BTreeMap;
 use std::error::Error;
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
-use redb::{ReadableTable, Table, TableDefinition};
+use redb::{DatabaseError, ReadableTable, Table, TableDefinition};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use xorcast_archive::{decode_record, encode_record};
+use xorcast_archive::{DatabaseFile, decode_record, encode_record};
 use xorcast_config::ClusterConfig;
 use xorcast_proto::Hash;
 use xorcast_proto::wire::{decode_message, encode_message};
 
 use super::abandoned_state::set_state_aside;
 use super::continuity::ContinuityTracker;
-use super::format::{DATABASE_FILE, FORMAT_VERSION, check_format_version, describe_error};
+use super::format::{
+    DAMAGE_REMEDY, DATABASE_FILE, FORMAT_VERSION, SNAPSHOT_FILE, check_format_version, describe_error,
+};
 use super::legacy_lineage::LegacyLineage;
 use super::progress_file::{Progress, ProgressFile};
 use crate::lineage::Lineage;
@@ -88,6 +90,28 @@ impl LogContent {
         }
     }
 
+    /// Fails unless this log continues the snapshot at `snapshot_log_id`, or ends before it.
+    pub fn check_snapshot(&self, snapshot_log_id: Option<LogId>) -> Result<(), String> {
+        let last_log_id = self.entries.values().next_back().map(|entry| entry.log_id).max(self.last_purged);
+        match (snapshot_log_id, self.last_purged) {
+            (None, Some(purged)) => {
+                Err(format!("the file is missing, and the log begins after entry {}", purged.index))
+            }
+            (Some(log_id), Some(purged)) if log_id.index < purged.index => Err(format!(
+                "the file is outdated: it ends at entry {}, and the log begins after entry {}",
+                log_id.index, purged.index
+            )),
+            (Some(log_id), _)
+                if Some(log_id) < last_log_id
+                    && Some(log_id) != self.last_purged
+                    && self.has_entry(log_id) != Some(true) =>
+            {
+                Err(format!("the file is of another history: the log lacks its last entry, {log_id}"))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Returns whether the log has the entry `log_id`, unless that has been purged.
     pub fn has_entry(&self, log_id: LogId) -> Option<bool> {
         let is_purged = self.last_purged.is_some_and(|purged| log_id.index <= purged.index);
@@ -110,8 +134,7 @@ pub enum Mutation {
 }
 
 pub struct LogDatabase {
-    path: PathBuf,
-    database: redb::Database,
+    file: DatabaseFile,
     continuity: ContinuityTracker,
     progress: Progress,
     progress_file: ProgressFile,
@@ -121,6 +144,13 @@ impl LogDatabase {
     /// Opens or creates the database in `directory`, and reads all of it.
     pub fn open(directory: &Path, identity: ClusterIdentity) -> io::Result<(Self, LogContent)> {
         let path = directory.join(DATABASE_FILE);
+        // Nothing shows which history such a snapshot belongs to, or how many entries have followed it.
+        if !DatabaseFile::exists(&path).map_err(describe_error("open", &path))?
+            && directory.join(SNAPSHOT_FILE).exists()
+        {
+            let target = set_state_aside(directory, 0)?;
+            tracing::warn!(path = %target.display(), "a snapshot without {DATABASE_FILE} has been set aside");
+        }
         let (database, content) = Self::load_content(directory, identity).map_err(describe_error("open", &path))?;
         if !content.lineage.is_abandoned {
             return Ok((database, content));
@@ -137,15 +167,15 @@ impl LogDatabase {
 
     /// Applies `mutations` in one synced transaction.
     pub fn commit_mutations(&mut self, mutations: Vec<Mutation>) -> io::Result<()> {
-        self.write_transaction(mutations).map_err(describe_error("write", &self.path))
+        self.write_transaction(mutations).map_err(describe_error("write", &self.file.path))
     }
 
     fn load_content(directory: &Path, identity: ClusterIdentity) -> DatabaseResult<(Self, LogContent)> {
-        std::fs::create_dir_all(directory)?;
-        let path = directory.join(DATABASE_FILE);
-        let database =
-            redb::Builder::new().set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).create(&path)?;
-        let transaction = database.begin_write()?;
+        let file = DatabaseFile::open(&directory.join(DATABASE_FILE), CACHE_BYTES).map_err(|error| match error {
+            DatabaseError::DatabaseAlreadyOpen => error.to_string(),
+            _ => format!("{error}. If the file is damaged, {DAMAGE_REMEDY}"),
+        })?;
+        let transaction = file.database.begin_write()?;
         let mut metadata = transaction.open_table(METADATA_TABLE)?;
         let stored_version = read_value(&metadata, FORMAT_VERSION_KEY)?;
         let format_version = stored_version.unwrap_or(FORMAT_VERSION);
@@ -199,10 +229,7 @@ impl LogDatabase {
             );
         }
         drop((metadata, entry_table));
-        transaction.commit()?;
-        for synced_directory in [directory, &directory.join("..")] {
-            std::fs::File::open(synced_directory)?.sync_all()?;
-        }
+        file.commit_transaction(transaction)?;
         let (progress_file, unsynced) = ProgressFile::open(directory, content.lineage.directory_id)?;
         // The file can be of a later state of this database.
         let is_in_log = |log_id: LogId| content.has_entry(log_id) == Some(true);
@@ -210,7 +237,7 @@ impl LogDatabase {
             content.progress.committed = content.progress.committed.max(unsynced.committed);
             content.progress.confirmed = content.progress.confirmed.max(unsynced.confirmed);
         }
-        Ok((Self { path, database, continuity, progress: content.progress, progress_file }, content))
+        Ok((Self { file, continuity, progress: content.progress, progress_file }, content))
     }
 
     fn write_transaction(&mut self, mut mutations: Vec<Mutation>) -> DatabaseResult<()> {
@@ -222,7 +249,7 @@ impl LogDatabase {
         if mutations.is_empty() {
             return Ok(());
         }
-        let transaction = self.database.begin_write()?;
+        let transaction = self.file.database.begin_write()?;
         let mut metadata = transaction.open_table(METADATA_TABLE)?;
         let mut entry_table = transaction.open_table(ENTRY_TABLE)?;
         for mutation in mutations {
@@ -246,7 +273,7 @@ impl LogDatabase {
         write_value(&mut metadata, PROGRESS_KEY, &self.progress)?;
         write_value(&mut metadata, CONTINUITY_KEY, self.continuity.begin_commit())?;
         drop((metadata, entry_table));
-        transaction.commit()?;
+        self.file.commit_transaction(transaction)?;
         Ok(self.continuity.finish_commit()?)
     }
 }

@@ -105,6 +105,11 @@ impl LogStore {
         self.content.lock().has_entry(log_id)
     }
 
+    /// See [`LogContent::check_snapshot`].
+    pub fn check_snapshot(&self, snapshot_log_id: Option<LogId>) -> Result<(), String> {
+        self.content.lock().check_snapshot(snapshot_log_id)
+    }
+
     /// If the snapshot at `snapshot_log_id` is later than the log, removes all entries.
     pub async fn skip_to(&self, snapshot_log_id: Option<LogId>) -> io::Result<()> {
         match snapshot_log_id.filter(|_| snapshot_log_id > self.get_state().last_log_id) {

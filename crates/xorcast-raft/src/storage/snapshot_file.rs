@@ -20,7 +20,7 @@ use xorcast_coding::hash_bytes;
 use xorcast_proto::wire::{decode_message, encode_message};
 
 use super::directory::FileStore;
-use super::format::{FORMAT_VERSION, SNAPSHOT_FILE, check_format_version, describe_error};
+use super::format::{DAMAGE_REMEDY, FORMAT_VERSION, SNAPSHOT_FILE, check_format_version, describe_error};
 use crate::term_history::TermHistory;
 use crate::types::{LogId, Snapshot};
 
@@ -127,13 +127,21 @@ impl SnapshotFile {
         Ok(())
     }
 
+    /// Fails if the file lacks the snapshot that was last read or written.
     pub fn read_snapshot(&self) -> io::Result<Option<Snapshot>> {
-        let Some(bytes) = self.files.read_file(SNAPSHOT_FILE)? else { return Ok(None) };
-        self.byte_count.store(bytes.len(), Ordering::Relaxed);
-        decode_snapshot(bytes).map(Some).map_err(|error| self.describe_error(error))
+        let mut last_log_id = self.last_log_id.lock();
+        let bytes = self.files.read_file(SNAPSHOT_FILE)?;
+        self.byte_count.store(bytes.as_ref().map_or(0, Bytes::len), Ordering::Relaxed);
+        let snapshot = bytes.map(decode_snapshot).transpose().map_err(|error| self.describe_error(error))?;
+        let log_id = snapshot.as_ref().and_then(|snapshot| snapshot.meta.last_log_id);
+        if log_id < *last_log_id {
+            return Err(self.describe_error("the file is missing or outdated"));
+        }
+        *last_log_id = log_id;
+        Ok(snapshot)
     }
 
-    pub fn describe_error(&self, cause: io::Error) -> io::Error {
-        describe_error("read", &self.files.get_path(SNAPSHOT_FILE))(cause)
+    pub fn describe_error(&self, cause: impl std::fmt::Display) -> io::Error {
+        describe_error("read", &self.files.get_path(SNAPSHOT_FILE))(format!("{cause}. To recover, {DAMAGE_REMEDY}"))
     }
 }

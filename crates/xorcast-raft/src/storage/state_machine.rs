@@ -9,13 +9,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use bytes::Bytes;
 use futures_util::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
-use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
+use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader, RaftSnapshotBuilder, StoredMembership};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
 use xorcast_archive::{Generation, decode_record};
 
 use super::directory::FileStore;
 use super::format::FORMAT_VERSION;
+use super::log_store::LogStore;
 use super::snapshot_file::{AppliedSerials, SnapshotData, SnapshotFile};
 use crate::runtime::run_blocking;
 use crate::term_history::TermHistory;
@@ -81,10 +82,21 @@ impl<A: Application> StateMachine<A> {
     ) -> io::Result<Self> {
         let file = Arc::new(SnapshotFile::new(files));
         let mut machine = Self::new(application, Some(file.clone()), history);
-        if let Some(snapshot) = machine.get_current_snapshot().await? {
+        let stored_file = file.clone();
+        if let Some(snapshot) = run_blocking(move || stored_file.read_snapshot()).await?? {
             machine.restore_snapshot(snapshot).await.map_err(|error| file.describe_error(error))?;
         }
         Ok(machine)
+    }
+
+    /// Applies the entries of `log_store` that are known to be committed. Fails unless they continue the snapshot.
+    pub async fn load_log(&mut self, log_store: &LogStore) -> io::Result<()> {
+        if let (Err(cause), Some(file)) = (log_store.check_snapshot(self.get_last_applied()), &self.snapshot_file) {
+            return Err(file.describe_error(cause));
+        }
+        log_store.skip_to(self.get_last_applied()).await?;
+        let indexes = self.get_last_applied().next_index()..log_store.get_progress().committed.next_index();
+        self.apply_entries(log_store.clone().try_get_log_entries(indexes).await?).await
     }
 
     pub fn get_last_applied(&self) -> Option<LogId> {
@@ -109,9 +121,13 @@ impl<A: Application> StateMachine<A> {
         self.get_snapshot_builder().await.build_snapshot().await.map(drop)
     }
 
-    /// Applies those of the consecutive `entries` that are new, before Raft has started.
+    /// Applies those of `entries` that are new, before Raft has started. Fails if they have a gap.
     pub async fn apply_entries(&mut self, mut entries: Vec<Entry>) -> io::Result<()> {
         entries.retain(|entry| Some(entry.log_id) > self.applied.last_log_id);
+        let mut indexes = (self.applied.last_log_id.next_index()..).zip(&entries);
+        if let Some((index, _)) = indexes.find(|(index, entry)| entry.log_id.index != *index) {
+            return Err(io::Error::other(format!("the log lacks entry {index}")));
+        }
         self.apply(futures_util::stream::iter(Vec::from_iter(entries.into_iter().map(|entry| Ok((entry, None)))))).await
     }
 
@@ -123,10 +139,24 @@ impl<A: Application> StateMachine<A> {
     }
 
     pub async fn restore_snapshot(&mut self, snapshot: Snapshot) -> io::Result<()> {
+        self.replace_state(snapshot, None).await
+    }
+
+    /// `file` gets `snapshot` after the application has accepted it, and before any reader sees its state.
+    async fn replace_state(&mut self, snapshot: Snapshot, file: Option<Arc<SnapshotFile>>) -> io::Result<()> {
         let SnapshotData { applied_serials, state, format_version, history, .. } = SnapshotData::decode(&snapshot)?;
         let application = self.application.clone();
-        run_blocking(move || application.restore_state(format_version, &state)).await??;
-        (self.applied, self.applied_serials, *self.history.lock()) = (snapshot.meta, applied_serials, history);
+        let meta = snapshot.meta.clone();
+        let restore_state = move || {
+            let publish_state = application.decode_state(format_version, &state)?;
+            if let Some(file) = file {
+                file.write_snapshot(&snapshot)?;
+            }
+            publish_state();
+            io::Result::Ok(())
+        };
+        run_blocking(restore_state).await??;
+        (self.applied, self.applied_serials, *self.history.lock()) = (meta, applied_serials, history);
         // The responses to a batch that the snapshot includes are unknown. Dropping the sender notifies the proposer.
         self.response_slot.lock().take_if(|((proposer_id, serial), _)| self.is_applied(*proposer_id, *serial));
         Ok(())
@@ -237,16 +267,20 @@ impl<A: Application> RaftStateMachine<TypeConfig> for StateMachine<A> {
         self.capture_snapshot()
     }
 
-    /// The stored snapshot is replaced only by one that the application has accepted.
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, data: Bytes) -> io::Result<()> {
-        let (snapshot, file) = (Snapshot { meta: meta.clone(), snapshot: data }, self.snapshot_file.clone());
-        self.restore_snapshot(snapshot.clone()).await?;
-        run_blocking(move || file.map_or(Ok(()), |file| file.write_snapshot(&snapshot))).await?
+        self.replace_state(Snapshot { meta: meta.clone(), snapshot: data }, self.snapshot_file.clone()).await
     }
 
+    /// The applied state replaces a file that has been lost or damaged since the start.
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
-        let file = self.snapshot_file.clone();
-        run_blocking(move || file.map_or(Ok(None), |file| file.read_snapshot())).await?
+        let Some(file) = self.snapshot_file.clone() else { return Ok(None) };
+        match run_blocking(move || file.read_snapshot()).await? {
+            Ok(snapshot) => Ok(snapshot),
+            Err(_) => {
+                tracing::warn!("the snapshot file is missing, outdated or damaged; writing it again");
+                self.get_snapshot_builder().await.build_snapshot().await.map(Some)
+            }
+        }
     }
 }
 

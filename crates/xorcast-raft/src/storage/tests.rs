@@ -16,6 +16,8 @@ use super::format::DATABASE_FILE;
 use super::*;
 use crate::types::{Application, Batch, Entry, LogId, SnapshotMeta, StateEncoder, TypeConfig, Vote};
 
+mod file_faults;
+
 const IDENTITY: ClusterIdentity = ClusterIdentity { key_hash: [7; 32], replica_count: 3 };
 /// The application is busy while this is its last command.
 const BUSY_COMMAND: u8 = 255;
@@ -46,10 +48,9 @@ impl Application for CommandList {
         Box::new(move || (FORMAT_VERSION, commands.clone()))
     }
 
-    fn restore_state(&self, format_version: u32, bytes: &[u8]) -> io::Result<()> {
+    fn decode_state(&self, format_version: u32, bytes: &[u8]) -> io::Result<impl FnOnce()> {
         super::format::check_format_version(format_version)?;
-        *self.0.lock() = bytes.to_vec();
-        Ok(())
+        Ok(|| *self.0.lock() = bytes.to_vec())
     }
 }
 
