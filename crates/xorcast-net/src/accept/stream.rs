@@ -3,7 +3,7 @@
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::net::RecvFlags;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -37,9 +37,31 @@ impl From<TcpStream> for AcceptedStream {
         // A client that has waited in the backlog has sent its hello, and now waits for the server.
         let has_data = rustix::net::recv(&socket, &mut [0], RecvFlags::PEEK).is_ok();
         let class = if has_data { ConnectionClass::Queued } else { ConnectionClass::Silent };
-        let registration = Registration(ConnectionHandle::register_connection(class));
+        let now = Instant::now();
+        let opened_at = now.checked_sub(get_backlog_time(&socket)).unwrap_or(now);
+        let registration = Registration(ConnectionHandle::register_connection(class, opened_at));
         Self { socket, registration, has_written: false, has_unsent_limit: false }
     }
+}
+
+/// Returns how long a socket that has just been accepted, and so has sent nothing, has waited in the listen backlog.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "no library has a safe call for TCP_INFO")]
+fn get_backlog_time(socket: &TcpStream) -> Duration {
+    use std::os::fd::AsRawFd;
+    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: `tcp_info` consists of integers, and the kernel writes at most `length` bytes. An error leaves zeros.
+    let info = unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut length);
+        info
+    };
+    Duration::from_millis(info.tcpi_last_data_sent.into())
+}
+
+#[cfg(not(target_os = "linux"))]
+fn get_backlog_time(_socket: &TcpStream) -> Duration {
+    Duration::ZERO
 }
 
 impl AcceptedStream {

@@ -14,7 +14,8 @@ use super::WriteGate;
 /// What a connection is good for, least first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ConnectionClass {
-    /// The client has sent nothing that the server could answer.
+    /// The client has sent nothing that the server could answer. Its grace period includes its time in the listen
+    /// backlog, so a backlog of silent sockets costs one period in all.
     Silent,
     /// The client has presented no valid token.
     Anonymous,
@@ -34,14 +35,14 @@ impl ConnectionClass {
     /// Returns how long a connection in this class is safe from eviction: the time that a client needs for its next step.
     fn get_grace_period(self) -> Duration {
         match self {
-            Self::Silent | Self::Idle => Duration::from_millis(100),
+            Self::Idle => Duration::from_millis(100),
             Self::Preemptible => Duration::from_millis(200),
-            Self::Anonymous | Self::Queued | Self::Active => Duration::from_secs(2),
+            Self::Silent | Self::Anonymous | Self::Queued | Self::Active => Duration::from_secs(2),
         }
     }
 }
 
-/// The time at which a connection entered its class, and its ID.
+/// The start of a connection's grace period, and its ID.
 type Key = (Instant, u64);
 
 /// Indexed by class. An active connection has no entry.
@@ -60,6 +61,7 @@ pub struct ConnectionHandle(Arc<Connection>);
 
 #[derive(Debug)]
 struct Connection {
+    opened_at: Instant,
     /// `None` once the connection has closed. It is locked before [`TABLE`].
     entry: Mutex<Option<(ConnectionClass, Key)>>,
     /// It is locked after `entry`.
@@ -71,9 +73,10 @@ struct Connection {
 }
 
 impl ConnectionHandle {
-    pub(super) fn register_connection(class: ConnectionClass) -> Self {
-        let key = (Instant::now(), CONNECTION_COUNT.fetch_add(1, Ordering::Relaxed));
+    pub(super) fn register_connection(class: ConnectionClass, opened_at: Instant) -> Self {
+        let key = (opened_at, CONNECTION_COUNT.fetch_add(1, Ordering::Relaxed));
         let connection = Self(Arc::new(Connection {
+            opened_at,
             entry: Mutex::new(Some((class, key))),
             write_gate: Mutex::new(None),
             is_evicted: AtomicBool::new(false),
@@ -84,7 +87,7 @@ impl ConnectionHandle {
         connection
     }
 
-    /// A change of the class starts its grace period.
+    /// A change of the class starts its grace period, except that of [`ConnectionClass::Silent`].
     pub fn set_class(&self, class: ConnectionClass) {
         let mut entry = lock_mutex(&self.0.entry);
         let Some((current_class, key)) = entry.as_mut().filter(|(current_class, _)| *current_class != class) else {
@@ -92,7 +95,8 @@ impl ConnectionHandle {
         };
         let mut table = lock_mutex(&TABLE);
         table.get_mut(*current_class as usize).map(|connections| connections.remove(key));
-        (*current_class, key.0) = (class, Instant::now());
+        *current_class = class;
+        key.0 = if class == ConnectionClass::Silent { self.0.opened_at } else { Instant::now() };
         table.get_mut(class as usize).map(|connections| connections.insert(*key, self.clone()));
     }
 
@@ -138,12 +142,8 @@ pub(super) fn count_anonymous_connections() -> usize {
 
 /// Returns the least class, up to `max_class`, whose oldest connection has outlasted its grace period at `now`.
 fn select_evicted_class<T>(table: &Table<T>, max_class: ConnectionClass, now: Instant) -> Option<ConnectionClass> {
-    use ConnectionClass::{Anonymous, Idle, Silent};
-    // A client's hello can be lost or late. It gets the time for that while idle connections can make the room.
-    let spares_silent = max_class >= Idle && table[Silent as usize].len() < table[Idle as usize].len();
     ConnectionClass::EVICTABLE.into_iter().filter(|&class| class <= max_class).find(|&class| {
-        let grace_period = if class == Silent && spares_silent { Anonymous } else { class }.get_grace_period();
-        table[class as usize].first_key_value().is_some_and(|(key, _)| now >= key.0 + grace_period)
+        table[class as usize].first_key_value().is_some_and(|(key, _)| now >= key.0 + class.get_grace_period())
     })
 }
 

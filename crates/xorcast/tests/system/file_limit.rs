@@ -78,6 +78,21 @@ async fn sockets_without_a_token_lock_out_nobody() -> Result<()> {
     timeout(TIMEOUT, check_service(&cluster)).await?
 }
 
+/// See journal/bugs/late-hello-is-evicted.md.
+#[tokio::test]
+async fn backlog_of_silent_sockets_evicts_no_client_within_its_first_second() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let (cluster, _directory) = start_limited_cluster().await?;
+    let Address { host, port } = &cluster.setup.config.coordinators[0].phone_address;
+    let started_at = std::time::Instant::now();
+    let client = tokio::net::TcpStream::connect((host.as_str(), *port)).await?;
+    let connect_socket = |_| TcpStream::connect((host.as_str(), *port));
+    let _sockets = (0..CONNECTIONS_PER_PORT).map(connect_socket).collect::<Result<Vec<_>, _>>()?;
+    timeout(TIMEOUT, client.readable()).await??;
+    assert!(started_at.elapsed() > Duration::from_secs(1), "evicted after {:?}", started_at.elapsed());
+    Ok(())
+}
+
 #[tokio::test]
 async fn idle_fetch_connections_yield_to_an_accepted_request() -> Result<()> {
     let _permit = acquire_cluster_permit().await;
