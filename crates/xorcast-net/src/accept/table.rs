@@ -163,7 +163,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn late_hello_outlasts_idle_connections_unless_silent_ones_prevail() {
+    fn late_hello_outlasts_idle_connections() {
         let start = Instant::now();
         let select_class = |silent_count: u64, idle_count: u64, elapsed_ms| {
             let mut table = Table::default();
@@ -174,6 +174,7 @@ mod tests {
         assert_eq!(select_class(1, 100, 50), None);
         assert_eq!(select_class(1, 100, 500), Some(Idle));
         assert_eq!(select_class(1, 100, 2500), Some(Silent));
-        assert_eq!(select_class(100, 1, 500), Some(Silent));
+        assert_eq!(select_class(100, 1, 500), Some(Idle));
+        assert_eq!(select_class(1, 0, 500), None);
     }
 }
