@@ -31,12 +31,8 @@ impl Phone {
     /// [`Self::set_fill_allowed`], and a new phone does not share before [`Self::set_consent`].
     pub async fn start(options: PhoneOptions) -> Result<Self, StartError> {
         let (mut tasks, ticket_channel) = (JoinSet::new(), options.ticket_channel);
-        let has_channels = options.cluster.venue.channel_mbit_s > 0.0;
         let driver = Driver::start(options, &mut tasks).await?;
-        driver.update_delivery(|delivery, now, outputs| {
-            delivery.enable_channels(now, has_channels, outputs);
-            delivery.set_channel(now, ticket_channel, outputs);
-        });
+        driver.update_delivery(|delivery, now, outputs| delivery.set_channel(now, ticket_channel, outputs));
         Ok(Self { driver, tasks })
     }
 

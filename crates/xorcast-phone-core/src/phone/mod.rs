@@ -99,10 +99,11 @@ impl Phone {
         }
     }
 
-    /// Follows a later cluster configuration, which has the same geometry and no fewer origins.
+    /// Follows a later cluster configuration, which has the same geometry.
     pub fn set_venue(&mut self, venue: &VenueParameters, origin_count: usize, origin_key: VerifyingKey) {
         (self.config.deadline, self.config.origin_mbit_s) = (venue.get_deadline(), venue.origin_mbit_s);
         self.config.tolerated_stall = std::time::Duration::from_secs_f64(venue.tolerated_stall_s);
+        self.config.control_rtt = venue.control_rtt();
         self.fetcher.round_trip = venue.control_rtt();
         (self.fetcher.origin_count, self.config.origin_key) = (origin_count, Arc::new(origin_key));
     }

@@ -1,10 +1,14 @@
 //! Follows the cluster's configuration, and keeps the latest one and a renewed token for the next start.
+//!
+//! [`Credentials`] has the one effective configuration. A part of the phone reads it when it needs a value, or watches
+//! it, and the state machine gets it through [`Credentials::configure_delivery`], at the start as after each change.
 
 use std::path::Path;
 use std::sync::Arc;
 
 use xorcast_config::{ClusterConfig, ConfigError, ServerRole};
 use xorcast_net::{ConfigFile, Connector, Dialer, ProxySettings, Token, replace_file};
+use xorcast_phone_core::{Output, Phone as Delivery};
 use xorcast_proto::{ConfigUpdate, Timestamp};
 
 use super::Driver;
@@ -29,6 +33,12 @@ impl Credentials {
         dialer.update_config(&cluster);
         dialer.prefetch_names();
         Ok(Arc::new(Self { cluster, token, replica_connector }))
+    }
+
+    pub fn configure_delivery(&self, delivery: &mut Delivery, now: Timestamp, outputs: &mut Vec<Output>) {
+        let ClusterConfig { venue, origins, trust, .. } = &self.cluster;
+        delivery.set_venue(venue, origins.len(), trust.origin_key);
+        delivery.enable_channels(now, venue.channel_mbit_s > 0.0, outputs);
     }
 }
 
@@ -145,9 +155,7 @@ impl Driver {
             let token = choose_token(&cluster, &current.token);
             if cluster != current.cluster || token != current.token {
                 let credentials = Credentials::new(cluster, token, &self.dialer)?;
-                let ClusterConfig { venue, origins, trust, .. } = &credentials.cluster;
-                delivery.set_venue(venue, origins.len(), trust.origin_key);
-                delivery.enable_channels(now, venue.channel_mbit_s > 0.0, outputs);
+                credentials.configure_delivery(delivery, now, outputs);
                 self.credentials.send_replace(credentials);
             }
             Ok::<_, ConfigError>(())

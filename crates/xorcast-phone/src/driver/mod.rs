@@ -182,6 +182,7 @@ impl Driver {
             storage,
             gateway,
         });
+        driver.update_delivery(|delivery, now, outputs| credentials.configure_delivery(delivery, now, outputs));
         driver.apply_settings(|current| *current = settings);
         let quota_driver = driver.clone();
         let reserve_bytes = move |poster_bytes| quota_driver.update_quota(|quota| quota.poster_bytes = poster_bytes);
@@ -205,10 +206,8 @@ impl Driver {
                 origin_queue,
             ),
         );
-        if let Some(radio) = driver.open_radio(&options, phone).map_err(StartError::Radio)? {
-            driver.attach_radio(&radio);
-            tasks.spawn(driver.clone().run_radio(radio, options.clone(), phone, credentials));
-        }
+        let radio = driver.open_radio(&options, phone).map_err(StartError::Radio)?;
+        tasks.spawn(driver.clone().run_radio(radio, options.clone(), phone, credentials));
         tasks.spawn(CacheWriter::new(driver.clone(), options.clone()).run(cache_queue));
         tasks.spawn(driver.clone().run_transmission_checks());
         tasks.spawn(driver.clone().run_queued_orders(order_queue));

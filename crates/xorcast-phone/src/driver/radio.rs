@@ -26,9 +26,10 @@ impl RadioBackEnd {
 }
 
 impl Driver {
+    /// Directs the phone's frames to the radio of the current configuration. Returns `None` if that has no radio.
     pub(super) fn open_radio(&self, options: &PhoneOptions, phone: PhoneId) -> io::Result<Option<Radio>> {
         let Credentials { cluster, token, .. } = &*self.get_credentials();
-        Ok(match options.radio {
+        let radio = match options.radio {
             RadioBackEnd::None => None,
             _ if cluster.venue.bus_mbit_s == 0.0 => None,
             RadioBackEnd::Bus => {
@@ -43,11 +44,9 @@ impl Driver {
                 let config = MulticastConfig { phone, group, interface, mbit_s: cluster.venue.bus_mbit_s };
                 Some(Radio::open_multicast(config, self.access_point_cell.subscribe())?)
             }
-        })
-    }
-
-    pub(super) fn attach_radio(&self, radio: &Radio) {
-        self.delivery.lock().queues.radio = Some(radio.get_sender().clone());
+        };
+        self.delivery.lock().queues.radio = radio.as_ref().map(|radio| radio.get_sender().clone());
+        Ok(radio)
     }
 
     /// Waits until the operating system holds no frame of the phone, for at most [`LEASE_DURATION`]. Needs no runtime.
@@ -61,7 +60,7 @@ impl Driver {
 
     pub(super) async fn run_radio(
         self: Arc<Self>,
-        mut radio: Radio,
+        mut radio: Option<Radio>,
         options: PhoneOptions,
         phone: PhoneId,
         mut current: Arc<Credentials>,
@@ -77,11 +76,11 @@ impl Driver {
                         self.reopen_radio(&mut radio, &options, phone);
                     }
                 }
-                // The multicast back end polls its interface itself.
-                Ok(()) = network_changes.changed(), if matches!(options.radio, RadioBackEnd::Bus) => {
+                // An open multicast radio polls its interface itself.
+                Ok(()) = network_changes.changed(), if radio.is_none() || matches!(options.radio, RadioBackEnd::Bus) => {
                     self.reopen_radio(&mut radio, &options, phone);
                 }
-                events = radio.receive_events() => {
+                Some(events) = async { Some(radio.as_mut()?.receive_events().await) } => {
                     let terms = self.list_blocking_terms(&events);
                     self.read_pieces_ahead(&terms, || true).await;
                     self.handle_radio_events(&events);
@@ -90,12 +89,12 @@ impl Driver {
         }
     }
 
-    fn reopen_radio(&self, radio: &mut Radio, options: &PhoneOptions, phone: PhoneId) {
+    fn reopen_radio(&self, radio: &mut Option<Radio>, options: &PhoneOptions, phone: PhoneId) {
         match self.open_radio(options, phone) {
             Ok(new_radio) => {
-                *radio = new_radio.expect("the back end has opened a radio before");
-                self.attach_radio(radio);
-                self.handle_radio_events(&EventBatch::from_event(RadioEvent::Cell(None)));
+                if std::mem::replace(radio, new_radio).is_some() {
+                    self.handle_radio_events(&EventBatch::from_event(RadioEvent::Cell(None)));
+                }
             }
             Err(error) => tracing::warn!(%error, "cannot open the radio with the new configuration"),
         }

@@ -69,7 +69,7 @@ enum Action {
     #[group(required = true)]
     Advertise {
         /// The addresses that phones try first, separated by commas.
-        #[arg(long, value_name = "ADDRESSES", value_delimiter = ',')]
+        #[arg(long, value_name = "ADDRESSES", value_delimiter = ',', default_value = "direct")]
         venue: Vec<AdvertisedAddress>,
         /// The addresses for phones on other networks.
         #[arg(long, value_name = "ADDRESSES", value_delimiter = ',')]
