@@ -161,6 +161,8 @@ pub(crate) struct Fetcher {
     last_response: Option<(OriginIndex, Timestamp)>,
     fetches: Vec<Fetch>,
     preferred_origin: OriginIndex,
+    /// Each response and each failover postpone it. The phone then returns to its first origin, which can have restarted.
+    preference_expires_at: Timestamp,
     last_id: FetchId,
     /// The highest ID that the failover timeout has cancelled, until a late response has doubled that timeout.
     abandoned_id: Option<FetchId>,
@@ -186,6 +188,7 @@ impl Fetcher {
             last_response: None,
             fetches: Vec::new(),
             preferred_origin: list_origins(phone, None, origin_count)[0],
+            preference_expires_at: Timestamp::default(),
             last_id: 0,
             abandoned_id: None,
             backoff: Default::default(),
@@ -254,8 +257,7 @@ impl Fetcher {
     }
 
     pub fn start_fetch(&mut self, now: Timestamp, fetch: Fetch, outputs: &mut Vec<Output>) {
-        // Once its connection has been closed as idle, the phone returns to its first origin, which can have restarted.
-        if self.fetches.is_empty() && self.last_response.is_some_and(|(_, time)| now - time >= ORIGIN_IDLE_TIMEOUT) {
+        if self.fetches.is_empty() && now >= self.preference_expires_at {
             (self.preferred_origin, self.last_response) = (self.list_origins()[0], None);
         }
         self.fetches.push(fetch);
@@ -338,6 +340,7 @@ impl Fetcher {
     ) -> Option<usize> {
         let (id, is_rejection) = (response.get_fetch_id(), matches!(response, OriginResponse::Rejected { .. }));
         (self.last_response, self.are_timeouts_deferred) = (Some((origin, now)), false);
+        self.preference_expires_at = now + ORIGIN_IDLE_TIMEOUT;
         if !is_rejection {
             self.extend_silence_timeout(now, origin);
         }
@@ -404,6 +407,7 @@ impl Fetcher {
         let fetch = &mut self.fetches[index];
         let position = origins.iter().position(|&origin| origin == fetch.origin).unwrap_or_default();
         self.preferred_origin = origins[(position + 1) % origins.len()];
+        self.preference_expires_at = now + ORIGIN_IDLE_TIMEOUT;
         let (first_failure_at, failure_count) = fetch.failures.get_or_insert((now, 0));
         *failure_count += 1;
         if now - *first_failure_at >= if fetch.attempts.is_empty() { FAILOVER_TIMEOUT } else { failover_timeout } {

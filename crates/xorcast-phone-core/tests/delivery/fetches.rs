@@ -201,3 +201,23 @@ fn distant_phone_leaves_only_an_origin_whose_first_keepalive_is_overdue() {
         assert!(fixture.log.fetches.iter().any(|fetch| fetch.origin == 1), "control_rtt_ms is {control_rtt_ms}");
     }
 }
+
+/// journal/bugs/phones-never-return-to-origin.md
+#[test]
+fn phone_returns_to_its_first_origin_after_its_idle_connection_has_closed() {
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 4));
+    let start_fetch = |fixture: &mut Fixture, serial| {
+        let message = clip.build_fetch(serial, Priority::Rescue, vec![1]);
+        fixture.send_message(0, message);
+        fixture.log.fetches[0].origin
+    };
+    assert_eq!(start_fetch(&mut fixture, 1), 0);
+    fixture.log.fetches.clear();
+    fixture.apply_input(|phone, now, outputs| phone.handle_origin_disconnected(now, 0, outputs));
+    fixture.serve_fetch(&clip);
+    assert_eq!(start_fetch(&mut fixture, 2), 1);
+    fixture.serve_fetch(&clip);
+    fixture.advance_time(ORIGIN_IDLE_TIMEOUT);
+    fixture.apply_input(|phone, now, outputs| phone.handle_origin_disconnected(now, 1, outputs));
+    assert_eq!(start_fetch(&mut fixture, 3), 0);
+}
