@@ -138,6 +138,10 @@ pub struct PlannerSummary {
     pub is_leaving: bool,
     #[n(5)]
     pub sharer_count: u32,
+    /// No phone's message has arrived for longer than the cell's requests and periodic reports explain.
+    #[n(6)]
+    #[cbor(default)]
+    pub is_isolated: bool,
 }
 
 /// Drivers only forward these.

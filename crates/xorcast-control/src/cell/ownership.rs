@@ -33,6 +33,7 @@ const REPORT_LIFETIME: Duration = Duration::from_secs(1);
 /// Reports of this many phones override the failure detector.
 const REPORTER_QUORUM: usize = 3;
 /// Fewer phones override it after they have reported for this long, at most once in [`MINORITY_CLAIM_INTERVAL`].
+/// That limit does not protect a planner that confirms the reports with [`PlannerSummary::is_isolated`].
 const MINORITY_REPORT_DURATION: Duration = Duration::from_millis(400);
 const MINORITY_CLAIM_INTERVAL: Duration = Duration::from_secs(30);
 /// A planner that phones answer is only slow, or fails only some of them. They must report it for this long.
@@ -360,8 +361,9 @@ impl Ownership {
             return true;
         }
         let required_duration = MINORITY_REPORT_DURATION + stagger_delay;
-        let is_accepted =
-            now >= self.minority_ignored_until && intervals.any(|&(first, last)| last - first >= required_duration);
+        let is_confirmed = self.view.peer_planner.is_some_and(|planner| planner.is_isolated);
+        let is_accepted = (is_confirmed || now >= self.minority_ignored_until)
+            && intervals.any(|&(first, last)| last - first >= required_duration);
         if is_accepted {
             self.minority_ignored_until = now + MINORITY_CLAIM_INTERVAL;
         }

@@ -336,6 +336,7 @@ mod tests {
             has_open_requests: true,
             is_answered: true,
             is_leaving: false,
+            is_isolated: false,
         };
         detectors[0].planners.set_summary(CellId(0), Some(summary));
         detectors[1].record_overload(to_timestamp(10));

@@ -96,6 +96,7 @@ mod tests {
             has_open_requests: false,
             is_answered: false,
             is_leaving: false,
+            is_isolated: false,
         }
     }
 

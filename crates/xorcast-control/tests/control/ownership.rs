@@ -138,6 +138,24 @@ fn one_lying_phone_causes_few_takeovers() {
     assert!(cluster.count_takeovers(0) <= 9, "{} takeovers", cluster.count_takeovers(0));
 }
 
+/// See journal/bugs/second-planner-cut-is-late.md.
+#[test]
+fn one_requester_replaces_each_planner_that_is_cut_off_from_the_phones_in_turn() {
+    let mut cluster = Cluster::start();
+    for serial in 1..=4 {
+        let planner = cluster.list_planners(0)[0];
+        cluster.send_request(0, serial, "clip-20");
+        cluster.advance_ms(100);
+        let sessions = std::mem::take(&mut cluster.nodes[planner].sessions);
+        cluster.nodes[planner].drops_phone_output = true;
+        report_unresponsive(&mut cluster, 1, 1400);
+        assert_ne!(cluster.list_planners(0), [planner], "partition {serial}");
+        cluster.nodes[planner].sessions = sessions;
+        cluster.nodes[planner].drops_phone_output = false;
+        cluster.advance_ms(7500);
+    }
+}
+
 #[test]
 fn invented_epochs_do_not_stop_the_planner() {
     let mut cluster = Cluster::start();
@@ -343,6 +361,7 @@ fn reports_about_a_known_epoch_count_although_it_is_ahead_of_the_clock() {
         has_open_requests: true,
         is_answered: false,
         is_leaving: false,
+        is_isolated: false,
     };
     let view = xorcast_control::OwnershipView { is_available: true, peer_planner: Some(summary), ..Default::default() };
     let input = xorcast_control::CellInput::Ownership(view);
