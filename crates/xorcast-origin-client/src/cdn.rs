@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use http_body_util::Empty;
 use hyper::{Request, StatusCode, header};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 use xorcast_coding::{VerifyingKey, digest_piece, format_hash};
 use xorcast_config::{BaseUrl, ClusterConfig, ConfigError};
 use xorcast_net::build_cdn_tls;
@@ -17,6 +17,7 @@ use crate::http_connection::{HttpConnection, Transport, TransportError};
 use crate::protocol::{FILL_SIGNATURE_BYTES, is_list_signed};
 
 /// Limit on the download of one object, against a CDN that sends it slowly. It needs 150 kbit/s by default.
+/// The phone's own pauses do not count.
 const OBJECT_TIMEOUT: Duration = Duration::from_secs(30);
 /// After a failure, the phone uses the origin for this long. Each further failure doubles that.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -88,8 +89,11 @@ impl CdnClient {
         let mut data = Vec::with_capacity(parts.iter().map(|part| part.needed.len() * self.piece_bytes).sum());
         for (part, authorization) in parts.iter().zip(authorizations) {
             let started_at = Instant::now();
-            let result = timeout(OBJECT_TIMEOUT, self.download_part(part, &authorization, transport, &mut data)).await;
-            if let Err(error) = result.unwrap_or_else(|error| Err(error.into())) {
+            let result = tokio::select! {
+                result = self.download_part(part, &authorization, transport, &mut data) => result,
+                () = transport.sleep_unpaused(OBJECT_TIMEOUT) => Err(format!("an object took over {OBJECT_TIMEOUT:?}").into()),
+            };
+            if let Err(error) = result {
                 self.record_failure(started_at, &*error);
                 return None;
             }

@@ -34,6 +34,14 @@ pub(crate) struct Transport {
 }
 
 impl Transport {
+    /// Waits until the fills have not been paused for `duration` in all, to the second.
+    pub async fn sleep_unpaused(&self, duration: Duration) {
+        for _ in 0..duration.as_secs() {
+            sleep(Duration::from_secs(1)).await;
+            self.wait_while_paused().await;
+        }
+    }
+
     async fn wait_while_paused(&self) {
         while (self.is_paused)() {
             sleep(PAUSE_POLL_INTERVAL).await;
@@ -111,5 +119,22 @@ impl HttpConnection {
             .await?;
         tokio::spawn(driver);
         Ok(sender)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::Instant;
+
+    use super::*;
+
+    /// See journal/bugs/cdn-timeouts.md.
+    #[tokio::test(start_paused = true)]
+    async fn pause_does_not_count_against_a_timeout() {
+        let started_at = Instant::now();
+        let is_paused = Box::new(move || (5..65).contains(&started_at.elapsed().as_secs()));
+        let transport = Transport { dialer: Dialer::default(), is_paused };
+        transport.sleep_unpaused(Duration::from_secs(30)).await;
+        assert_eq!(started_at.elapsed().as_secs(), 90);
     }
 }

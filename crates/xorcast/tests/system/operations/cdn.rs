@@ -68,6 +68,11 @@ EOF
 
     xorcast clip take-down goal
     wait_until '[[ $(get_object $authorization) == 403 ]]'
+    # nginx has just kept a connection to an origin. It must give that up before a phone gives up the cache.
+    curl -sS --cacert fill.pem -o /dev/null -H "Xorcast-Fill-Authorization: 8$authorization" https://localhost$path
+    kill -STOP ${origin_pids[@]}
+    [[ $(get_status --max-time 29 -H "Xorcast-Fill-Authorization: 7$authorization" https://localhost$path) == 500 ]]
+    kill -CONT ${origin_pids[@]}
     stop_process $nginx_pid
     publish_clip save
     fill_phone 0
