@@ -21,8 +21,8 @@ const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const CLIENT_KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(8)).with_interval(Duration::from_secs(1));
 /// Replaces it between a phone and a replica, where probes would be most of an idle venue's packets.
-/// The planner tells its phones when a replica has restarted.
-pub(crate) const PHONE_KEEPALIVE: TcpKeepalive = CLIENT_KEEPALIVE.with_time(Duration::from_secs(60));
+/// A running phone sends an `Echo` before this time, so only a suspended app's connections get probes.
+pub(crate) const PHONE_KEEPALIVE: TcpKeepalive = CLIENT_KEEPALIVE.with_time(Duration::from_secs(70));
 /// A client reconnects when its data has been unacknowledged for this long.
 #[cfg(any(target_os = "linux", target_os = "android"))]
 const CLIENT_USER_TIMEOUT: Duration = Duration::from_secs(12);

@@ -49,6 +49,14 @@ impl Phone {
         }
     }
 
+    /// Takes the time of an echo. It can have waited behind other messages, so it only lowers the round trip. That
+    /// corrects a sample which a slow server has raised, also while every request is refused for it.
+    pub fn record_echo(&mut self, now: Timestamp, sample: Duration, outputs: &mut Vec<Output>) {
+        if self.link_meter.get_round_trip().is_some_and(|round_trip| sample < round_trip) {
+            self.record_round_trip(now, sample, outputs);
+        }
+    }
+
     /// Returns the whole pieces that the link carries in `duration`, if it has been measured.
     pub(super) fn count_link_pieces(&self, duration: Duration) -> Option<u32> {
         let piece_bytes = self.config.to_nominal_bytes(self.config.geometry.piece_bytes());

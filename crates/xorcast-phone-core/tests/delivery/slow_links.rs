@@ -307,3 +307,19 @@ fn timeout_at_a_standby_is_forgotten_while_the_first_origin_responds() {
         "one timeout ends a queued fetch after an earlier timeout at the standby"
     );
 }
+
+/// journal/bugs/slow-handshake-refuses-forever.md
+#[test]
+fn echo_corrects_a_slow_handshake_and_never_raises_the_round_trip() {
+    let mut fixture = Fixture::new();
+    fixture.apply_input(|phone, now, outputs| phone.record_round_trip(now, Duration::from_secs(2), outputs));
+    for sample_ms in [40, 8000] {
+        fixture.advance_time(Duration::from_secs(60));
+        fixture.apply_input(|phone, now, outputs| phone.record_echo(now, Duration::from_millis(sample_ms), outputs));
+        let reported_ms = fixture.log.messages.iter().rev().find_map(|(_, message)| match message {
+            PhoneMessage::Status(status) => status.round_trip_ms,
+            _ => None,
+        });
+        assert_eq!(reported_ms, Some(40));
+    }
+}

@@ -5,18 +5,18 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::MutexGuard;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use xorcast_config::Address;
 use xorcast_net::{Backoff, ConnectError, DatagramClient, MessageReader, ReceiveError, get_timestamp};
 use xorcast_origin_client::{FetchClient, FetchEvent};
-use xorcast_phone_core::{OriginIndex, RoutedMessage, SessionMessage, route_message};
+use xorcast_phone_core::{ConnectionLiveness, OriginIndex, RoutedMessage, SessionMessage, route_message};
 use xorcast_proto::timing::{HANDSHAKE_ROUND_TRIPS, STATUS_INTERVAL};
 use xorcast_proto::{ConfigUpdate, CoordinatorMessage, OriginRequest, ReplicaIndex};
 
 use super::configuration::Credentials;
-use super::replica_sender::ReplicaSender;
+use super::replica_sender::{LIVENESS_ECHO_ID, ReplicaSender};
 use super::resumption::{ConnectionTester, REPLACEMENT_DELAY};
 
 /// Limit on a received message, and on the unsent bytes of one connection.
@@ -62,6 +62,7 @@ impl super::Driver {
     async fn maintain_replica_connection(self: &Arc<Self>, replica: ReplicaIndex, address: &Address) {
         let (mut backoff, mut was_connected) = (Backoff::new(get_timestamp(), RECONNECT_DELAYS), false);
         let (mut resumptions, mut replacement) = (self.resumptions.subscribe(), None);
+        let liveness = Arc::new(Mutex::new(ConnectionLiveness::default()));
         let connect = || async {
             let credentials = self.get_credentials();
             let result = credentials.replica_connector.connect(address, MAX_MESSAGE_BYTES).await;
@@ -91,10 +92,15 @@ impl super::Driver {
                     self.dialer.prefetch_names();
                     let sender = writer.spawn_sender(MAX_MESSAGE_BYTES);
                     let datagrams = Arc::new(DatagramClient::new(self.get_credentials().cluster.get_emulated_rtt()));
-                    self.set_replica_sender(
-                        replica,
-                        Some(ReplicaSender { stream: sender.clone(), datagrams: datagrams.clone() }),
-                    );
+                    liveness.lock().record_connection();
+                    let replica_sender = ReplicaSender {
+                        stream: sender.clone(),
+                        datagrams: datagrams.clone(),
+                        liveness: liveness.clone(),
+                    };
+                    // The handshake's time includes any wait in the replica's listen backlog.
+                    replica_sender.send_echo();
+                    self.set_replica_sender(replica, Some(replica_sender));
                     // The outage that has ended the previous connection can have ended the others too.
                     if std::mem::replace(&mut was_connected, true) {
                         self.probe_connections(
@@ -110,7 +116,7 @@ impl super::Driver {
                     }
                     let tester = ConnectionTester::default();
                     let result = tokio::select! {
-                        result = self.receive_replica_messages(replica, reader, &datagrams, &tester) => result,
+                        result = self.receive_replica_messages(replica, reader, &datagrams, &tester, &liveness) => result,
                         () = sender.wait_until_closed() => Err(ReceiveError::Closed),
                         attempt = tester.wait_for_replacement(&mut resumptions, &sender, connect_replacement) => {
                             replacement = Some(attempt);
@@ -203,8 +209,14 @@ impl super::Driver {
     }
 
     fn probe_connections(&self, replicas: impl IntoIterator<Item = ReplicaIndex>) {
-        self.update_delivery(|delivery, _, outputs| {
-            replicas.into_iter().for_each(|replica| delivery.send_status(replica, outputs))
+        self.update_delivery_state(|state, _| {
+            for replica in replicas {
+                // It shares the packet of the status, which would cause it later.
+                if let Some(sender) = state.replicas.get(&replica) {
+                    sender.send_echo();
+                }
+                state.machine.send_status(replica, &mut state.outputs);
+            }
         });
     }
 
@@ -235,6 +247,7 @@ impl super::Driver {
         mut reader: MessageReader,
         datagrams: &DatagramClient,
         tester: &ConnectionTester,
+        liveness: &Mutex<ConnectionLiveness>,
     ) -> Result<Duration, ReceiveError> {
         loop {
             let message = match reader.take_buffered().transpose() {
@@ -242,6 +255,7 @@ impl super::Driver {
                 None => match reader.read_bytes().await {
                     Ok(()) => {
                         tester.record_bytes();
+                        liveness.lock().record_received_bytes();
                         continue;
                     }
                     Err(error) => Err(error),
@@ -253,6 +267,12 @@ impl super::Driver {
                     SessionMessage::Disconnect { reconnect_after } => return Ok(reconnect_after),
                     SessionMessage::Proof { range, digest } => self.proofs.record_answer(&range, digest),
                     SessionMessage::Rehearse(invitation) => self.handle_invitation(replica, invitation),
+                    SessionMessage::EchoReply { id: LIVENESS_ECHO_ID } => {
+                        let round_trip = liveness.lock().finish_echo(get_timestamp());
+                        if let Some(sample) = round_trip {
+                            self.update_delivery(|delivery, now, outputs| delivery.record_echo(now, sample, outputs));
+                        }
+                    }
                     SessionMessage::EchoReply { id } => tester.record_answer(id),
                     SessionMessage::Catalog(message) => self.catalog.handle_message(replica, *message),
                     SessionMessage::DatagramKey(key) => datagrams.set_key(&key),

@@ -96,10 +96,13 @@ impl Driver {
         self.resumptions.send_replace(());
     }
 
+    /// Also checks the connections' liveness, which then needs no wakeup of its own.
     pub(super) async fn run_suspension_detector(self: Arc<Self>) {
         loop {
             tokio::time::sleep(CLOCK_POLL_INTERVAL).await;
             self.detect_suspension();
+            // A suspension counts as one interval, so that the replies which have arrived during it are read in time.
+            self.delivery.lock().replicas.values().for_each(|sender| sender.check_liveness(CLOCK_POLL_INTERVAL));
         }
     }
 }

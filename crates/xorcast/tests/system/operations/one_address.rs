@@ -90,3 +90,20 @@ async fn phone_works_through_an_http_proxy() {
     )
     .await;
 }
+
+/// See journal/bugs/proxy-hides-dead-replica.md. The kernels acknowledge every packet, as nginx does for a dead host.
+#[tokio::test]
+async fn phone_finds_a_silent_replica_behind_nginx_and_returns_to_it() {
+    run_isolated_script(
+        r#"
+        wait_for_replica_count() { wait_until "grep replica_count phone.events | tail -1 | grep 'replica_count.:$1'"; }
+        xorcast config advertise --venue 192.0.2.1:443
+        start_phone cluster.toml; wait_for_servers
+        kill -STOP ${replica_pids[1]}
+        wait_for_replica_count 2
+        kill -CONT ${replica_pids[1]}
+        wait_for_replica_count 3
+        "#,
+    )
+    .await;
+}
