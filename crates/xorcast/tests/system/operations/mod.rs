@@ -21,6 +21,7 @@ mod offline_plays;
 #[cfg(target_os = "linux")]
 mod one_address;
 mod peering;
+mod phone_configuration;
 mod privacy;
 mod publishing;
 mod rehearsal;
