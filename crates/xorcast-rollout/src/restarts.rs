@@ -31,6 +31,8 @@ pub enum Dependency {
     Answer(ServerId),
     #[error("{0} to become ready")]
     Readiness(ServerId),
+    #[error("{0} to catch up with the log")]
+    Log(ServerId),
     #[error("a connection between {0} and {1}")]
     Link(ServerId, ServerId),
     #[error("phones to reconnect to {0}")]
@@ -133,6 +135,18 @@ impl ClusterSurvey {
                 .find(|index| *index != server.index && !report.connected_replicas.contains(index))
                 .map(|index| Dependency::Link(server, ServerId { index, ..server })),
         })
+    }
+
+    pub fn get_highest_log_index(&self) -> u64 {
+        self.replicas.list_samples().map(|(_, sample)| sample.report.applied_log_index).max().unwrap_or_default()
+    }
+
+    /// Returns a replica that has not applied `log_index`. It can be ready, but commits nothing until it has that entry.
+    /// Under load the samples always differ, so `log_index` must stay the same for successive surveys.
+    pub fn find_missing_log(&self, log_index: u64) -> Option<Dependency> {
+        let (index, _) =
+            self.replicas.list_samples().find(|(_, sample)| sample.report.applied_log_index < log_index)?;
+        Some(Dependency::Log(ServerId { role: ServerRole::Coordinator, index }))
     }
 
     /// Returns the first running server in the order of restarts that has an earlier revision than `target`.
@@ -264,6 +278,22 @@ pub(crate) mod tests {
         let (_, mut survey) = create_survey("NN NNN");
         survey.replicas.0[0].as_mut().unwrap().report.connected_replicas = vec![2];
         assert_eq!(survey.find_missing_redundancy(), Some(Dependency::Link(REPLICAS[0], REPLICAS[1])));
+    }
+
+    /// journal/bugs/wait-declares-unsafe-stop.md
+    #[test]
+    fn ready_replica_without_the_log_is_no_replacement() {
+        let (_, mut survey) = create_survey("NN NNN");
+        let set_indexes = |survey: &mut ClusterSurvey, indexes: [u64; 3]| {
+            for (sample, index) in survey.replicas.0.iter_mut().zip(indexes) {
+                sample.as_mut().unwrap().report.applied_log_index = index;
+            }
+        };
+        set_indexes(&mut survey, [90, 7, 89]);
+        let log_index = survey.get_highest_log_index();
+        assert_eq!(survey.find_missing_log(log_index), Some(Dependency::Log(REPLICAS[1])));
+        set_indexes(&mut survey, [99, 90, 98]);
+        assert_eq!(survey.find_missing_log(log_index), None);
     }
 
     #[test]

@@ -2,11 +2,12 @@
 
 use std::io::{ErrorKind, Write};
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use comfy_table::{Table, presets};
 use serde::Serialize;
 use xorcast_api::{ApiClient, ApiError};
-use xorcast_cluster::SecretFile;
+use xorcast_cluster::{ClusterSampler, SecretFile};
 use xorcast_config::{CONFIG_FILE, ClusterConfig};
 use xorcast_net::{ConfigFile, Token};
 
@@ -35,6 +36,13 @@ impl ApiArguments {
         std::thread::scope(|scope| scope.spawn(|| block_on(xorcast_net::resolve_server_names(&config))).join())
             .expect("name resolution does not panic")?;
         Ok((config, token))
+    }
+
+    /// For a command that must ask every server. The file can be from before the addition or the move of one.
+    pub fn load_latest_credentials(&self) -> anyhow::Result<(ClusterConfig, Token)> {
+        let (config, token) = self.load_credentials()?;
+        let survey = block_on(async { anyhow::Ok(ClusterSampler::new(&config)?.fetch_survey().await) })??;
+        Ok((survey.replicas.find_later_config(&config).map_or(config, Arc::unwrap_or_clone), token))
     }
 
     /// Runs `call` with a client of the cluster.

@@ -7,7 +7,7 @@ use xorcast_proto::ReplicaIndex;
 use xorcast_proto::timing::{FRAME_LIFETIME, LEASE_DURATION, MAX_ORDER_DELAY};
 
 use super::status::{fetch_reports, get_serving_status, get_status};
-use crate::api_command::ApiArguments;
+use crate::api_command::{ApiArguments, block_on};
 use crate::wait_arguments::{WaitArguments, create_wait_reporter};
 
 /// No frame of an order leaves later than this, even if its phone was suspended with the order in its socket.
@@ -36,14 +36,15 @@ enum Setting {
 }
 
 pub fn run(Arguments { setting, no_wait, wait, api }: Arguments) -> anyhow::Result<()> {
-    let (is_enabled, replica_count) = (setting == Setting::On, api.load_credentials()?.0.coordinators.len());
-    let obstacle = api.call_api(async |client| {
-        client.set_peering(is_enabled).await?;
-        match is_enabled || no_wait {
-            true => Ok(None),
-            false => wait_until_radio_is_idle(client, replica_count, wait.get_timeout()).await,
-        }
-    })?;
+    let is_enabled = setting == Setting::On;
+    api.call_api(async |client| client.set_peering(is_enabled).await)?;
+    let obstacle = if is_enabled || no_wait {
+        None
+    } else {
+        let (config, token) = api.load_latest_credentials()?;
+        let client = ApiClient::for_cluster(&config, &token)?;
+        block_on(wait_until_radio_is_idle(client, config.coordinators.len(), wait.get_timeout()))??
+    };
     if let Some(obstacle) = obstacle {
         anyhow::bail!("peering was turned off, but phones can still transmit: the command has timed out {obstacle}");
     }

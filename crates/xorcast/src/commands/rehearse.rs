@@ -40,7 +40,7 @@ struct Report {
 }
 
 pub fn run(Arguments { share, burst, api }: Arguments) -> anyhow::Result<()> {
-    let (config, token) = api.load_credentials()?;
+    let (config, token) = api.load_latest_credentials()?;
     let client = ApiClient::for_cluster(&config, &token)?;
     let report = block_on(async {
         let config = ClusterConfig::parse_known_keys(&client.get_config().await?)?;

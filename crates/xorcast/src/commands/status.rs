@@ -39,13 +39,17 @@ pub enum ReplicaReport {
 }
 
 pub fn run(Arguments { wait, api }: Arguments) -> anyhow::Result<()> {
-    let (config, token) = api.load_credentials()?;
+    let (mut config, token) = api.load_credentials()?;
     let wait_result = match wait {
-        Some(timeout) => block_on(wait_for_redundancy(&config, &token, *timeout))?,
+        Some(timeout) => block_on(wait_for_redundancy(&mut config, &token, *timeout))?,
         None => Ok(()),
     };
-    let replica_count = config.coordinators.len();
-    let reports = api.call_api(async |client| fetch_settled_reports(client, replica_count).await)?;
+    let mut reports = block_on(fetch_settled_reports(&config, &token))??;
+    // A survey waits for each silent server, so only an outdated file causes one.
+    if reports.iter().filter_map(get_status).any(|status| status.server_version.config_revision > config.revision) {
+        reports = block_on(fetch_settled_reports(&api.load_latest_credentials()?.0, &token))??;
+    }
+    let replica_count = reports.len();
     let serving: Vec<_> = reports.iter().filter_map(get_serving_status).collect();
     api.print_result(&reports, |reports| {
         let newest = serving.iter().copied().max_by_key(|status| status.applied_log_index);
@@ -70,11 +74,23 @@ pub fn run(Arguments { wait, api }: Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn wait_for_redundancy(config: &ClusterConfig, token: &Token, timeout: Duration) -> anyhow::Result<()> {
-    let (sampler, client) = (ClusterSampler::new(config)?, ApiClient::for_cluster(config, token)?);
+/// Replaces `config` with any later one, which can have further servers.
+async fn wait_for_redundancy(config: &mut ClusterConfig, token: &Token, timeout: Duration) -> anyhow::Result<()> {
+    let (mut sampler, mut client) = (ClusterSampler::new(config)?, ApiClient::for_cluster(config, token)?);
     let (deadline, report_wait) = (Instant::now() + timeout, create_wait_reporter());
+    // The highest index when all servers became ready and linked.
+    let mut required_log_index = None;
     loop {
-        let dependency = match sampler.fetch_survey().await.find_missing_redundancy() {
+        let survey = sampler.fetch_survey().await;
+        if let Some(later_config) = survey.replicas.find_later_config(config) {
+            config.clone_from(&later_config);
+            (sampler, client) = (ClusterSampler::new(config)?, ApiClient::for_cluster(config, token)?);
+            continue;
+        }
+        let missing_server = survey.find_missing_redundancy();
+        let log_index = required_log_index.unwrap_or_else(|| survey.get_highest_log_index());
+        required_log_index = missing_server.is_none().then_some(log_index);
+        let dependency = match missing_server.or_else(|| survey.find_missing_log(log_index)) {
             Some(dependency @ Dependency::Readiness(server)) => {
                 let cause = fetch_unready_cause(config, server).await;
                 Some(format!("{dependency}{}", cause.map(|cause| format!(" ({cause})")).unwrap_or_default()))
@@ -114,7 +130,9 @@ fn has_leader(reports: &[ReplicaReport]) -> bool {
 }
 
 /// Repeats the query for up to [`ELECTION_TIMEOUT`] while a majority serves without a serving leader.
-async fn fetch_settled_reports(client: ApiClient, replica_count: usize) -> Result<Vec<ReplicaReport>, ApiError> {
+async fn fetch_settled_reports(config: &ClusterConfig, token: &Token) -> anyhow::Result<Vec<ReplicaReport>> {
+    let client = ApiClient::for_cluster(config, token)?;
+    let replica_count = config.coordinators.len();
     let deadline = Instant::now() + ELECTION_TIMEOUT;
     loop {
         let reports = fetch_reports(client.clone(), replica_count).await?;

@@ -20,6 +20,8 @@ mod moves;
 mod offline_plays;
 #[cfg(target_os = "linux")]
 mod one_address;
+#[cfg(target_os = "linux")]
+mod outdated_file;
 mod peering;
 mod phone_configuration;
 mod privacy;
