@@ -2,7 +2,7 @@
 #![no_main]
 
 #[allow(dead_code)]
-#[path = "../../crates/xorcast-editor/src/subtitles.rs"]
+#[path = "../../crates/xorcast-editor/src/subtitles/mod.rs"]
 mod subtitles;
 
 use std::sync::LazyLock;

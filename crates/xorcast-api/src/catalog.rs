@@ -126,7 +126,7 @@ pub struct ClipDetails {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub subtitles: Option<Vec<Subtitles>>,
     /// An empty object removes it.
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "crate::deserialize_new_metadata")]
     pub metadata: Option<ClipMetadata>,
     /// Until then, the clip is placed, but neither listed nor played.
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -5,6 +5,7 @@ use std::str::FromStr;
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 use xorcast_proto::Timestamp;
 
@@ -60,9 +61,22 @@ impl From<ClipTime> for String {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ClipMetadata(String);
 
+/// A listing adds levels, and JSON parsers limit them, such as to 128.
+const MAX_METADATA_DEPTH: usize = 100;
+/// serde_json's `Value` gives a key with this prefix another meaning.
+const RESERVED_KEY_PREFIX: &str = "$serde_json::private::";
+
 #[derive(Debug, thiserror::Error)]
-#[error("the metadata is not a JSON object: {0}")]
-pub struct InvalidMetadata(serde_json::Error);
+pub enum InvalidMetadata {
+    #[error("the metadata is not a JSON object: {0}")]
+    Syntax(#[from] serde_json::Error),
+    #[error("the metadata has the integer {0:.100}, which an app would get rounded; expected 64 bits, or a string")]
+    LargeInteger(String),
+    #[error("the metadata has a string that starts with the reserved {RESERVED_KEY_PREFIX:?}")]
+    ReservedKey,
+    #[error("the metadata has more than {MAX_METADATA_DEPTH} levels")]
+    TooDeep,
+}
 
 impl ClipMetadata {
     /// Returns the object as compact JSON.
@@ -85,26 +99,73 @@ impl FromStr for ClipMetadata {
     type Err = InvalidMetadata;
 
     fn from_str(text: &str) -> Result<Self, InvalidMetadata> {
-        serde_json::from_str::<Map<_, _>>(text).map(Self::from).map_err(InvalidMetadata)
+        check_json_tokens(serde_json::from_str::<&RawValue>(text)?.get())?;
+        Ok(serde_json::from_str::<Map<_, _>>(text)?.into())
     }
 }
 
-/// The replicated log stores the text, so that every replica has the same bytes.
+/// Fails if a `Value` would not be what the valid JSON `text` states.
+fn check_json_tokens(mut text: &str) -> Result<(), InvalidMetadata> {
+    let mut depth = 0;
+    while let Some(first) = text.chars().next() {
+        let mut token_bytes = first.len_utf8();
+        match first {
+            '{' | '[' if depth == MAX_METADATA_DEPTH => return Err(InvalidMetadata::TooDeep),
+            '{' | '[' => depth += 1,
+            '}' | ']' => depth -= 1,
+            '"' => {
+                let mut strings = serde_json::Deserializer::from_str(text).into_iter::<String>();
+                if strings.next().transpose()?.is_some_and(|string| string.starts_with(RESERVED_KEY_PREFIX)) {
+                    return Err(InvalidMetadata::ReservedKey);
+                }
+                token_bytes = strings.byte_offset();
+            }
+            '-' | '0'..='9' => {
+                token_bytes = text.find([',', '}', ']']).unwrap_or(text.len());
+                let number = text[..token_bytes].trim_end();
+                if !number.contains(['.', 'e', 'E']) && number.parse::<i64>().is_err() && number.parse::<u64>().is_err()
+                {
+                    return Err(InvalidMetadata::LargeInteger(number.to_owned()));
+                }
+            }
+            _ => {}
+        }
+        text = &text[token_bytes..];
+    }
+    Ok(())
+}
+
+/// The replicated log stores the text, so that every replica has the same bytes. JSON gets it verbatim, so that the
+/// depth of a stored value cannot fail a listing.
 impl Serialize for ClipMetadata {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match serializer.is_human_readable() {
-            true => serde_json::from_str::<Value>(&self.0).map_err(serde::ser::Error::custom)?.serialize(serializer),
+            true => {
+                serde_json::from_str::<&RawValue>(&self.0).map_err(serde::ser::Error::custom)?.serialize(serializer)
+            }
             false => self.0.serialize(serializer),
         }
     }
 }
 
+/// Takes a stored value of any depth. A write has the checks of [`deserialize_new_metadata`].
 impl<'de> Deserialize<'de> for ClipMetadata {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         match deserializer.is_human_readable() {
-            true => Map::deserialize(deserializer).map(Self::from),
+            true => Box::<RawValue>::deserialize(deserializer).map(|json| Self(json.get().to_owned())),
             false => String::deserialize(deserializer).map(Self),
         }
+    }
+}
+
+/// Checks the metadata of a request, but not that of the replicated log.
+pub(crate) fn deserialize_new_metadata<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<ClipMetadata>, D::Error> {
+    let is_request = deserializer.is_human_readable();
+    match Option::<ClipMetadata>::deserialize(deserializer)? {
+        Some(metadata) if is_request => metadata.0.parse().map(Some).map_err(serde::de::Error::custom),
+        metadata => Ok(metadata),
     }
 }
 
@@ -120,4 +181,38 @@ pub struct Subtitles {
 xorcast_proto::define_schemas! {
     ClipTime => {"type": "string", "description": "A time in RFC 3339, or `none`."},
     ClipMetadata => {"type": "object"},
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Clip, ClipDetails};
+
+    fn parse_request(metadata: &str) -> Result<String, String> {
+        let details = serde_json::from_str::<ClipDetails>(&format!(r#"{{"metadata": {metadata}}}"#));
+        Ok(details.map_err(|error| error.to_string())?.metadata.unwrap().0)
+    }
+
+    #[test]
+    fn metadata_is_stored_as_given_or_refused() {
+        let text = r#"{"a":[985.6906946328695,18446744073709551615,-1,true],"b":"\"[ 12345678901234567890123"}"#;
+        assert_eq!(parse_request(text).unwrap(), text);
+        let deep_text = format!(r#"{{"a": {}{}}}"#, "[".repeat(100), "]".repeat(100));
+        for (text, cause) in [
+            (r#"{"a": [12345678901234567890123 ]}"#, "12345678901234567890123"),
+            (r#"{"a": {"b": 1, "\u0024serde_json::private::RawValue": "[]"}}"#, "reserved"),
+            (&deep_text, "100 levels"),
+            ("[]", "not a JSON object"),
+        ] {
+            let error = parse_request(text).unwrap_err();
+            assert!(error.contains(cause), "{error}");
+        }
+    }
+
+    #[test]
+    fn stored_metadata_of_any_depth_is_listed() {
+        let metadata = Some(ClipMetadata(format!(r#"{{"a":{}{}}}"#, "[".repeat(180), "]".repeat(180))));
+        let clip = Clip { metadata, ..Clip::default() };
+        assert_eq!(serde_json::from_str::<Clip>(&serde_json::to_string(&clip).unwrap()).unwrap(), clip);
+    }
 }

@@ -8,10 +8,11 @@ mod field;
 mod formula;
 mod identifier;
 mod line_ending;
+mod period;
 mod quotes;
 mod totals;
 
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
 use std::fs::File;
 use std::io::{Chain, Cursor, Read};
 use std::path::Path;
@@ -23,6 +24,7 @@ pub use field::Field;
 pub use formula::{escape_text, is_formula, unescape_text};
 pub use identifier::{IdIndex, normalize_id};
 use line_ending::LineFeedReader;
+use period::PeriodCheck;
 use quotes::QuoteChecker;
 use totals::TotalsCheck;
 
@@ -65,6 +67,7 @@ pub struct Row {
     grouping_numbers: [OnceCell<String>; 2],
     /// For each, the file's first number in which it can be either, such as `4.000`.
     ambiguous_numbers: [OnceCell<String>; 2],
+    period_check: RefCell<PeriodCheck>,
 }
 
 impl CsvReader<File> {
@@ -118,12 +121,13 @@ impl<R: Read> CsvReader<R> {
     }
 
     /// Returns the columns that are not among `known_columns`. Fails if one is a misspelling of a known column that the
-    /// file lacks, or one of `wrong_names`, each with the right one.
+    /// file lacks, or has the words of one of `wrong_names`, each with the right one.
     pub fn check_columns(&self, known_columns: &[&str], wrong_names: &[(&str, &str)]) -> Result<Vec<&str>, CsvError> {
         let unknown_columns = Vec::from_iter(self.list_columns().filter(|column| !known_columns.contains(column)));
         for &column in &unknown_columns {
             let is_similar = |known: &&str| strsim::osa_distance(column, known) <= (known.len() / 4).clamp(1, 2);
-            let renamed = wrong_names.iter().filter(|(wrong_name, _)| *wrong_name == column).map(|&(_, known)| known);
+            let renamed =
+                wrong_names.iter().filter(|(wrong_name, _)| has_words(column, wrong_name)).map(|&(_, known)| known);
             let mut candidates = known_columns.iter().copied().filter(is_similar).chain(renamed);
             if let Some(known) = candidates.find(|known| !self.row.has_column(known)) {
                 return Err(self
@@ -140,7 +144,7 @@ impl<R: Read> CsvReader<R> {
         loop {
             let mut record = std::mem::take(&mut row.record).into_byte_record();
             if !self.reader.read_byte_record(&mut record).map_err(|error| make_read_error(&row.name, error))? {
-                return Ok(None);
+                return row.period_check.take().finish(&row.name).map(|()| None);
             }
             row.line = find_first_line(&self.reader, &record);
             row.record = StringRecord::from_byte_record(record).map_err(|error| {
@@ -189,6 +193,9 @@ impl Row {
         let text = self.get_text(column);
         if T::IS_DECIMAL {
             self.check_decimal_mark(text)?;
+            if self.separator == b';' {
+                self.period_check.borrow_mut().record_number(column, self.line, text);
+            }
         }
         T::parse_text(text, self.separator == b';')
             .ok_or_else(|| self.make_error(format!("{column} is {text:?}; expected {}", T::EXPECTED)))
@@ -196,18 +203,12 @@ impl Row {
 
     /// Rejects a file in which another number, such as `2,5` or `1.200.000`, suggests that `4.000` means 4000.
     fn check_decimal_mark(&self, text: &str) -> Result<(), CsvError> {
-        let is_group = |(head, tail): (&str, &str)| {
-            head.len() <= 3
-                && !head.starts_with('0')
-                && tail.len() == 3
-                && tail.bytes().all(|byte| byte.is_ascii_digit())
-        };
         for (index, mark) in DECIMAL_MARKS.into_iter().enumerate() {
             let tail = text.split_once(mark).map(|(_, tail)| tail);
             let has_other_mark = tail.is_none() && text.matches(DECIMAL_MARKS[1 - index]).count() == 1;
             if has_other_mark || tail.is_some_and(|tail| tail.contains(DECIMAL_MARKS)) {
                 self.grouping_numbers[index].get_or_init(|| text.to_owned());
-            } else if text.split_once(mark).is_some_and(is_group) {
+            } else if text.split_once(mark).is_some_and(is_digit_group) {
                 self.ambiguous_numbers[index].get_or_init(|| text.to_owned());
             }
             if let Some((grouping, ambiguous)) =
@@ -237,6 +238,20 @@ impl Row {
     pub fn make_error(&self, message: impl ToString) -> CsvError {
         CsvError::InvalidRow { name: self.name.clone(), line: self.line, message: message.to_string() }
     }
+}
+
+/// Returns whether a mark between `head` and `tail` can be a thousands separator.
+fn is_digit_group((head, tail): (&str, &str)) -> bool {
+    head.len() <= 3 && !head.starts_with('0') && tail.len() == 3 && tail.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+/// Returns whether `column` has the consecutive words of `name`, which is in snake case, or starts with them unseparated.
+fn has_words(column: &str, name: &str) -> bool {
+    let words =
+        Vec::from_iter(column.split(|character: char| !character.is_alphanumeric()).filter(|word| !word.is_empty()));
+    let name_words = Vec::from_iter(name.split('_'));
+    words.windows(name_words.len()).any(|window| window == name_words)
+        || name_words.len() > 1 && column.starts_with(&name_words.concat())
 }
 
 /// `reader` has just read `record`, whose own position is that of the empty lines before it.

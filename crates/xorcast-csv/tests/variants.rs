@@ -152,3 +152,13 @@ fn percent_sign_and_exponent_are_no_digits_of_a_group() {
         assert_eq!(weights[1].1, expected, "{text}");
     }
 }
+
+#[test]
+fn period_before_three_digits_is_ambiguous_beside_integers_and_semicolons() {
+    let read_rows = |rows: &str| read_weights(format!("clip_id;weight\n{rows}").as_bytes());
+    let message = read_rows("a;1.500\nb;900").unwrap_err().to_string();
+    assert!(message.ends_with("line 2: weight is \"1.500\", which is ambiguous; write 1500 or 1,500"), "{message}");
+    for rows in ["a;1.500\nb;900\nc;0.250", "a;1.500\nb;900.000", "a;1,500\nb;900"] {
+        assert_eq!(read_rows(rows).unwrap()[0].1, 1.5, "{rows}");
+    }
+}

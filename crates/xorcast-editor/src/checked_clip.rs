@@ -6,15 +6,20 @@ use std::path::Path;
 use std::time::Duration;
 
 use xorcast_api::{Clip, ClipDetails, Overrides};
-use xorcast_media::identify_media;
-use xorcast_proto::{Geometry, MediaType, Rendition, validate_availability, validate_clip_id, validate_weight};
-use xorcast_validation::{ClipChange, check_low_rendition};
+use xorcast_media::{ContentClass, identify_media, is_document};
+use xorcast_proto::{
+    Geometry, MediaKind, MediaType, Rendition, validate_availability, validate_clip_id, validate_weight,
+};
+use xorcast_validation::{ClipChange, FileSummary, check_low_rendition};
 
-use crate::file_filter::is_unread_video_extension;
+use crate::file_filter::{is_unread_video_extension, read_prefix};
 use crate::hls::{PlaylistFile, list_variants};
 use crate::media_file::{MediaFile, get_stored_duration};
 use crate::poster::load_poster;
 use crate::{Draft, DraftError, SubtitleFile};
+
+/// An error shows this much of a text.
+const QUOTED_CHARACTER_COUNT: usize = 60;
 
 #[derive(Debug)]
 pub(crate) struct CheckedClip {
@@ -54,7 +59,7 @@ impl CheckedClip {
         details.validate_texts()?;
         let [available_from, expires_at] = [draft.available_from, draft.expires_at].map(|time| time?.0);
         validate_availability(available_from, expires_at, xorcast_net::get_timestamp())?;
-        let mut loader = Loader { geometry, duration: draft.duration, warnings: Vec::new() };
+        let mut loader = Loader { geometry, duration: draft.duration, allows_type_change, warnings: Vec::new() };
         let (mut original, mut low_rendition) = (None, None);
         if let Some(path) = &draft.file {
             let (file, lowest_variant) =
@@ -62,6 +67,9 @@ impl CheckedClip {
             (original, low_rendition) = (Some(file), lowest_variant);
         }
         let is_unchanged = original.as_ref().zip(current.as_ref()).is_some_and(|(file, clip)| file.is_stored_as(clip));
+        if draft.has_generic_id && current.is_some() && !is_unchanged {
+            return Err(DraftError::GenericId);
+        }
         let keeps_original = is_unchanged || original.is_none();
         let stored_duration = current.as_ref().filter(|_| keeps_original).and_then(get_stored_duration);
         let duration = stored_duration.or(original.as_ref().and_then(|file| file.summary.duration));
@@ -123,7 +131,7 @@ pub fn count_clip_bytes(path: &Path) -> Result<u64, DraftError> {
     Ok(crate::hls::build_archive(path, &variants[variants.len() - 1])?.content.count_bytes())
 }
 
-fn is_hls_video(path: &Path) -> bool {
+pub(crate) fn is_hls_video(path: &Path) -> bool {
     let read_type = || identify_media(&mut File::open(path)?, None);
     MediaType::from_path(path) == MediaType::HlsPlaylist
         || path.is_file() && matches!(read_type(), Ok(MediaType::HlsPlaylist)) && PlaylistFile::read(path).is_ok()
@@ -133,6 +141,7 @@ struct Loader {
     geometry: Geometry,
     /// For a file that states none.
     duration: Option<Duration>,
+    allows_type_change: bool,
     warnings: Vec<String>,
 }
 
@@ -150,6 +159,10 @@ impl Loader {
             return self.load_playlist(path, rendition, needs_low_rendition);
         }
         let mut file = MediaFile::probe(path, self.geometry, self.duration)?;
+        // `xorcast-validation` compares any other file with the version that it replaces, or with its original.
+        if rendition == Rendition::Original && stored.is_none() {
+            self.check_named_type(&file)?;
+        }
         // A stored file keeps its hash, and so its version.
         let may_change = file.has_index_edits() && !stored.is_some_and(|clip| file.is_stored_as(clip));
         let name = path.display();
@@ -171,6 +184,23 @@ impl Loader {
             self.warnings.push(format!("{name} plays only when complete; pass --duration, or convert it to MP4"));
         }
         Ok((file, None))
+    }
+
+    /// A failed download or an unfinished copy has the name of a video, but other content.
+    fn check_named_type(&mut self, file: &MediaFile) -> Result<(), DraftError> {
+        let FileSummary { name, facts, named_type, .. } = &file.summary;
+        let is_named_media = matches!(named_type.get_kind(), MediaKind::Video | MediaKind::Audio | MediaKind::Image);
+        if !is_named_media || facts.media_type != MediaType::Opaque || facts.content == ContentClass::UnreadVideo {
+            return Ok(());
+        }
+        let prefix = read_prefix(&file.path);
+        let prefix = prefix.map_err(|error| DraftError::Media { path: file.path.clone(), cause: error.into() })?;
+        if is_document(&prefix) && !self.allows_type_change {
+            let start = String::from_utf8_lossy(&prefix).trim().chars().take(QUOTED_CHARACTER_COUNT).collect();
+            return Err(DraftError::Document { name: name.clone(), named_type: *named_type, start });
+        }
+        self.warnings.push(format!("{name} is named like {named_type}, but has no known format, so it may not play"));
+        Ok(())
     }
 
     fn load_playlist(

@@ -1,5 +1,7 @@
 //! A clip's times as editors type them.
 
+use jiff::fmt::temporal::DateTimeParser;
+use jiff::tz::Disambiguation;
 pub use jiff::tz::TimeZone;
 use xorcast_api::ClipTime;
 
@@ -12,13 +14,19 @@ fn parse_local_time(text: &str) -> Option<jiff::civil::DateTime> {
     let formats = DATE_FORMATS.iter().flat_map(|date| ["%H:%M", "%H:%M:%S"].map(|time| format!("{date} {time}")));
     let mut times =
         text.parse().into_iter().chain(formats.flat_map(|format| jiff::civil::DateTime::strptime(format, text)));
-    times.find(|time| time.year() >= MIN_YEAR && text.contains(':'))
+    times.find(|time| time.year() >= MIN_YEAR && text.contains(':') && !text.contains('['))
 }
 
-/// Like [`ClipTime`]'s parser, but with `time_zone` also takes a date and time without an offset.
+/// Like [`ClipTime`]'s parser, but also takes a date and time without an offset: in the zone that follows it in
+/// brackets, or else in `time_zone`.
 /// A date alone, and a local time that a change of the clocks skips or repeats, are ambiguous.
 pub fn parse_clip_time(text: &str, time_zone: Option<&TimeZone>) -> Result<ClipTime, String> {
     text.parse().or_else(|error: xorcast_api::InvalidTime| {
+        // The parser of a local time would ignore the zone.
+        if text.split_once('[').is_some_and(|(time, _)| time.contains(':')) {
+            let time = DateTimeParser::new().disambiguation(Disambiguation::Reject).parse_zoned(text);
+            return time.map(|time| time.timestamp().into()).map_err(|cause| format!("{error}: {cause}"));
+        }
         let local_time = parse_local_time(text).ok_or_else(|| error.to_string())?;
         let time_zone = time_zone.ok_or_else(|| format!("{error}; or pass --time-zone"))?;
         let time = time_zone.to_ambiguous_timestamp(local_time).unambiguous();
@@ -29,6 +37,19 @@ pub fn parse_clip_time(text: &str, time_zone: Option<&TimeZone>) -> Result<ClipT
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn zone_in_brackets_overrides_the_option() {
+        let berlin = TimeZone::posix("CET-1CEST,M3.5.0,M10.5.0/3").unwrap();
+        for (text, expected) in
+            [("2030-05-31T18:00[-04:00]", "2030-05-31T22:00Z"), ("2030-05-31 18:00[UTC]", "2030-05-31T18:00Z")]
+        {
+            assert_eq!(parse_clip_time(text, Some(&berlin)), Ok(expected.parse().unwrap()));
+        }
+        for text in ["2030-05-31T18:00[Mars/Olympus]", "2030-05-31[UTC]"] {
+            assert!(parse_clip_time(text, Some(&berlin)).is_err(), "{text}");
+        }
+    }
 
     #[test]
     fn only_an_unambiguous_time_is_read() {

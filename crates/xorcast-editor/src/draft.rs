@@ -14,6 +14,8 @@ const DURATION_RANGE_S: RangeInclusive<f64> = 0.001..=86_400.0;
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Draft {
     pub clip_id: String,
+    /// `clip_id` comes from a URL that other files can share, so the file may replace no other.
+    pub has_generic_id: bool,
     /// The original. Without it, the draft changes the stored version.
     pub file: Option<PathBuf>,
     pub low_rendition: Option<PathBuf>,

@@ -290,11 +290,11 @@ impl Editor {
         low_file: Option<TemporaryFile>,
         duration: Option<Duration>,
     ) -> Result<ClipUpdate, DraftError> {
-        let file = MediaFile::probe(temporary_file.get_path(), self.geometry, duration.or(get_stored_duration(clip)))?;
+        let file =
+            MediaFile::probe_stored(temporary_file, clip, self.geometry, duration.or(get_stored_duration(clip)))?;
         let manifest = if file.playback.is_some() { Some(file.upload_content(&self.publisher).await?) } else { None };
-        let mut low = low_file
-            .as_ref()
-            .and_then(|low| MediaFile::probe(low.get_path(), self.geometry, file.summary.duration).ok());
+        let probe_low = |(copy, low)| MediaFile::probe_stored(copy, low, self.geometry, file.summary.duration).ok();
+        let mut low = low_file.as_ref().zip(clip.low_rendition.as_deref()).and_then(probe_low);
         low.take_if(|low| low.playback.is_none() || check_low_rendition(&low.summary, &file.summary).is_err());
         low.iter_mut().for_each(|low| low.adopt_duration(file.summary.duration));
         let low_rendition = match low {

@@ -7,7 +7,7 @@ use xorcast_coding::ManifestError;
 use xorcast_csv::CsvError;
 use xorcast_media::MediaError;
 use xorcast_origin_client::PublishError;
-use xorcast_proto::{ClipError, MAX_CLIP_COUNT, MAX_TOTAL_POSTER_BYTES, format_unknown_clips};
+use xorcast_proto::{ClipError, MAX_CLIP_COUNT, MAX_TOTAL_POSTER_BYTES, MediaType, format_unknown_clips};
 use xorcast_validation::ValidationError;
 
 use crate::HlsError;
@@ -88,6 +88,12 @@ pub enum DraftError {
     Validation(#[from] ValidationError),
     #[error("{} has changed during the command; repeat the command when the file is complete", .0.display())]
     Changed(PathBuf),
+    #[error(
+        "{name} is named like {named_type}, but is a text that starts with {start:?}; if that is intended, pass --allow-type-change"
+    )]
+    Document { name: String, named_type: MediaType, start: String },
+    #[error("the ID comes from a URL that names no media file, and another file has it; pass --id")]
+    GenericId,
     #[error("cannot write a temporary file: {0}")]
     TemporaryFile(std::io::Error),
     #[error(transparent)]

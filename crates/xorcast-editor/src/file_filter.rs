@@ -97,7 +97,7 @@ impl FileFilter {
     }
 }
 
-fn read_prefix(path: &Path) -> std::io::Result<Vec<u8>> {
+pub(crate) fn read_prefix(path: &Path) -> std::io::Result<Vec<u8>> {
     let mut prefix = Vec::new();
     File::open(path)?.take(CONTENT_PREFIX_BYTES).read_to_end(&mut prefix).map(|_| prefix)
 }

@@ -17,6 +17,7 @@ mod error;
 mod file_filter;
 mod generation;
 mod hls;
+mod http_download;
 mod listing;
 mod media_file;
 mod poster;

@@ -14,7 +14,7 @@ use xorcast_validation::FileSummary;
 
 use crate::DraftError;
 use crate::content::Concatenation;
-use crate::hls::{PlaylistFile, build_archive};
+use crate::hls::{PlaylistFile, UnpackedArchive, build_archive};
 use crate::source_file::SourceFile;
 use crate::temporary_file::TemporaryFile;
 
@@ -49,12 +49,20 @@ impl MediaFile {
         geometry: Geometry,
         default_duration: Option<Duration>,
     ) -> Result<Self, DraftError> {
+        Self::probe_as(path, MediaType::from_path(path), geometry, default_duration)
+    }
+
+    fn probe_as(
+        path: &Path,
+        named_type: MediaType,
+        geometry: Geometry,
+        default_duration: Option<Duration>,
+    ) -> Result<Self, DraftError> {
         let wrap_error = |cause: MediaError| DraftError::Media { path: path.to_owned(), cause };
         let source = SourceFile::record_state(path).map_err(|error| wrap_error(error.into()))?;
         let (mut file, size_bytes) =
             (File::open(path).map_err(|error| wrap_error(error.into()))?, source.count_bytes());
         validate_clip_size(geometry, size_bytes).map_err(|cause| DraftError::Size { path: path.to_owned(), cause })?;
-        let named_type = MediaType::from_path(path);
         let (media, facts) = inspect_file(&mut file, Some(named_type), geometry).map_err(wrap_error)?;
         let Media { media_type, playback, has_no_samples, start_offset, frames_duration, .. } = media;
         let is_timed =
@@ -89,6 +97,31 @@ impl MediaFile {
         let mut probed = Self::probe(file.get_path(), geometry, None)?;
         probed.summary.name = "from ffmpeg".to_owned();
         Ok(Self { _generated_file: Some(file), ..probed })
+    }
+
+    /// Like [`Self::probe`] for a downloaded copy of `clip`, which has no name, and can be an HLS archive.
+    pub(crate) fn probe_stored(
+        copy: &TemporaryFile,
+        clip: &Clip,
+        geometry: Geometry,
+        default_duration: Option<Duration>,
+    ) -> Result<Self, DraftError> {
+        let path = copy.get_path();
+        let wrap_error = |cause: MediaError| DraftError::Media { path: path.to_owned(), cause };
+        let mut file = Self::probe_as(path, clip.media_type, geometry, default_duration)?;
+        if let Some(archive) = UnpackedArchive::unpack(path).map_err(wrap_error)? {
+            let repacked = PlaylistFile::read(&archive.entry_path).map_err(DraftError::from);
+            let repacked =
+                repacked.and_then(|playlist| Self::archive_variant(&archive.entry_path, &playlist, geometry));
+            let repacked = repacked.map_err(|error| wrap_error(std::io::Error::other(error.to_string()).into()))?;
+            if !repacked.is_stored_as(clip) {
+                let cause = "this release orders its files differently; publish its directory again";
+                return Err(wrap_error(std::io::Error::other(cause).into()));
+            }
+            file.playback = repacked.playback;
+            file.summary.duration = repacked.summary.duration;
+        }
+        Ok(file)
     }
 
     /// Returns the clip of one `variant` of the playlist at `path`.

@@ -1,16 +1,20 @@
 //! Copies a URL, standard input or a request's body into a temporary file, so that the checks of a local file apply.
 
-use std::io;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 
+use flate2::read::MultiGzDecoder;
 use futures_util::{Stream, TryStreamExt, stream};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use xorcast_coding::validate_clip_size;
-use xorcast_proto::Geometry;
+use xorcast_proto::{Geometry, MediaType};
 
 use crate::EditorError;
+use crate::checked_clip::is_hls_video;
+use crate::file_filter::guess_kind;
+use crate::http_download::{ContentCoding, convert_error, request_file};
 use crate::temporary_file::TemporaryFile;
 
 /// The path that stands for standard input.
@@ -60,25 +64,32 @@ impl LocalCopies {
         }
         let file_name = percent_encoding::percent_decode_str(url.path().rsplit('/').next().unwrap_or_default());
         let file_name = file_name.decode_utf8_lossy().replace(['/', '\0'], "_");
-        if xorcast_proto::MediaType::from_path(Path::new(&file_name)) == xorcast_proto::MediaType::HlsPlaylist {
-            return Err(io::Error::other("an HLS video has several files; publish a local copy of its directory"));
-        }
-        let convert_error = |error: reqwest::Error| {
-            let error = error.without_url();
-            let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
-            io::Error::other(Vec::from_iter(causes.map(ToString::to_string)).join(": "))
-        };
-        let client = xorcast_net::build_public_client().map_err(convert_error)?;
-        let response =
-            client.get(url).send().await.and_then(reqwest::Response::error_for_status).map_err(convert_error)?;
-        // A share link or a sign-in page answers with status 200.
-        let content_type = response.headers().get(reqwest::header::CONTENT_TYPE);
-        if content_type.is_some_and(|value| value.as_bytes().to_ascii_lowercase().starts_with(b"text/html")) {
-            return Err(io::Error::other("the response is a web page; expected a link to the file itself"));
-        }
         let file_name = if matches!(&*file_name, "" | "." | "..") { "download" } else { &file_name };
+        let playlist_error = io::Error::other("an HLS video has several files; publish a local copy of its directory");
+        if MediaType::from_path(Path::new(file_name)) == MediaType::HlsPlaylist {
+            return Err(playlist_error);
+        }
+        let (response, coding) = request_file(url).await?;
         let size_bytes = response.content_length().unwrap_or(0);
-        self.save_stream(file_name, size_bytes, response.bytes_stream().map_err(convert_error)).await
+        let mut path = self.save_stream(file_name, size_bytes, response.bytes_stream().map_err(convert_error)).await?;
+        if coding == ContentCoding::Gzip {
+            let decoder = MultiGzDecoder::new(std::fs::File::open(&path)?);
+            // The open file keeps the encoded copy until it is decoded.
+            self.copies.pop();
+            let chunks = stream::try_unfold(decoder, async |mut decoder| {
+                let mut chunk = Vec::new();
+                Ok(((&mut decoder).take(READ_BYTES as u64).read_to_end(&mut chunk)? > 0).then_some((chunk, decoder)))
+            });
+            path = self.save_stream(file_name, 0, chunks).await?;
+        }
+        if is_hls_video(&path) { Err(playlist_error) } else { Ok(path) }
+    }
+
+    /// Returns whether `path` is a copy whose name is no media file's, and so can be that of a script such as
+    /// `download.php`, which serves many files.
+    pub fn has_generic_name(&self, path: &Path) -> bool {
+        self.copies.iter().any(|copy| path.starts_with(copy.directory.path()))
+            && path.extension().and_then(|extension| guess_kind(extension.to_str()?)).is_none()
     }
 
     /// Returns the path of a new file named `file_name`. Fails with [`io::ErrorKind::FileTooLarge`] as soon as `chunks`
@@ -116,5 +127,77 @@ impl LocalCopies {
         let remove_name =
             |text: String, copy: &LocalCopy| text.replace(&format!("{}/", copy.directory.path().display()), "");
         self.copies.iter().fold(message.to_owned(), remove_name)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+
+    /// Answers one request with `head`, which is a status line's end and headers, and `body`.
+    async fn download_response(head: &str, body: &[u8]) -> Result<Vec<u8>, String> {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut source = PathBuf::from(format!("http://{}/a.ts?signature=secret", listener.local_addr().unwrap()));
+        let response = [format!("HTTP/1.1 {head}\r\nContent-Length: {}\r\n\r\n", body.len()).as_bytes(), body].concat();
+        tokio::spawn(answer_request(listener, response));
+        let mut copies = LocalCopies::new(Geometry { symbol_bytes: 64, stripe_count: 1 });
+        copies.fetch_source(&mut source).await.map_err(|error| error.to_string())?;
+        Ok(std::fs::read(source).unwrap())
+    }
+
+    /// Returns the request.
+    async fn answer_request(listener: tokio::net::TcpListener, response: Vec<u8>) -> String {
+        let (mut connection, _) = listener.accept().await.unwrap();
+        let mut request = Vec::new();
+        while !request.ends_with(b"\r\n\r\n") {
+            request.push(connection.read_u8().await.unwrap());
+        }
+        _ = connection.write_all(&response).await;
+        String::from_utf8(request).unwrap()
+    }
+
+    fn compress_bytes(bytes: &[u8]) -> Vec<u8> {
+        let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+        encoder.write_all(bytes).unwrap();
+        encoder.finish().unwrap()
+    }
+
+    #[tokio::test]
+    async fn copy_is_the_file_or_an_error() {
+        let gzip_head = "200 OK\r\nContent-Encoding: gzip";
+        let compressed = compress_bytes(b"goal");
+        for (head, body) in [
+            ("200 OK", &b"goal"[..]),
+            ("206 Partial Content\r\nContent-Range: bytes 0-3/4", b"goal"),
+            (gzip_head, &compressed),
+        ] {
+            assert_eq!(download_response(head, body).await.unwrap(), b"goal", "{head}");
+        }
+        for (head, body, cause) in [
+            ("202 Accepted", &b"{}"[..], "202 Accepted"),
+            ("302 Found", b"Found", "302 Found"),
+            ("206 Partial Content", b"go", "206"),
+            ("206 Partial Content\r\nContent-Range: bytes 0-1/4", b"go", "only a part"),
+            ("200 OK\r\nContent-Range: bytes 2-3/4", b"al", "only a part"),
+            ("200 OK\r\nContent-Encoding: br", b"goal", "Content-Encoding br"),
+            (gzip_head, &compressed[..compressed.len() - 1], "end of file"),
+            (gzip_head, &compress_bytes(&vec![0; 3 << 20]), "limit"),
+            ("200 OK", b"#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXTINF:2,\n0.ts\n", "HLS"),
+        ] {
+            let error = download_response(head, body).await.unwrap_err();
+            assert!(error.contains(cause) && !error.contains("secret"), "{error}");
+        }
+    }
+
+    #[tokio::test]
+    async fn target_of_a_redirect_does_not_get_the_query() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let head = format!("302 Found\r\nLocation: http://{}/b.ts", listener.local_addr().unwrap());
+        let request =
+            tokio::spawn(answer_request(listener, b"HTTP/1.1 200 OK\r\nContent-Length: 4\r\n\r\ngoal".into()));
+        assert_eq!(download_response(&head, b"").await.unwrap(), b"goal");
+        assert!(!request.await.unwrap().contains("secret"));
     }
 }

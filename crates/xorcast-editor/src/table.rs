@@ -12,21 +12,28 @@ use crate::columns::VALUE_COLUMNS;
 use crate::draft::parse_duration;
 use crate::{Draft, EditorError, SubtitleFile, TimeZone, parse_clip_time, parse_clock_duration};
 
-/// Other systems' names for the times. A clip whose time was ignored would be shown without the rights.
+/// Words that show which column is meant. A clip whose time was ignored would be shown without the rights, and a weight
+/// whose cell was ignored would apply to the whole venue.
 const WRONG_COLUMN_NAMES: &[(&str, &str)] = &[
+    ("available_from", "available_from"),
     ("publish_at", "available_from"),
     ("available_at", "available_from"),
     ("embargo", "available_from"),
-    ("embargo_until", "available_from"),
-    ("embargo_date", "available_from"),
+    ("embargoed", "available_from"),
     ("valid_from", "available_from"),
+    ("not_before", "available_from"),
     ("valid_until", "expires_at"),
-    ("expiry_date", "expires_at"),
-    ("expiration_date", "expires_at"),
+    ("valid_to", "expires_at"),
     ("available_until", "expires_at"),
+    ("available_to", "expires_at"),
+    ("not_after", "expires_at"),
+    ("expires_at", "expires_at"),
+    ("expire", "expires_at"),
     ("expires", "expires_at"),
     ("expiry", "expires_at"),
     ("expiration", "expires_at"),
+    ("cell", "cell"),
+    ("cells", "cell"),
 ];
 
 /// Reads `clip_id` and any of [`VALUE_COLUMNS`]. Paths are relative to the file's directory.
@@ -94,7 +101,7 @@ pub fn read_forecasts(
     known_ids: &[String],
 ) -> Result<(Vec<Forecast>, Option<Vec<CellForecast>>), EditorError> {
     let mut has_cell_column = false;
-    let drafts = read_table(path, &["clip_id", "forecast_weight"], &[], catalog, known_ids, |row| {
+    let drafts = read_table(path, &["clip_id", "forecast_weight"], &["cell"], catalog, known_ids, |row| {
         has_cell_column = row.has_column("cell");
         Ok(Draft { forecast_weight: Some(parse_weight(row)?), ..Draft::default() })
     })?;
@@ -124,8 +131,9 @@ fn read_table(
     let indexes = CatalogIndex::new(catalog, known_ids);
     let reader = CsvReader::open(path, required_columns)?.reject_totals("clip_id", "forecast_weight");
     let known_columns = [required_columns, optional_columns].concat();
-    let wrong_names = if optional_columns.contains(&"expires_at") { WRONG_COLUMN_NAMES } else { &[] };
-    if let unknown_columns @ [_, ..] = &reader.check_columns(&known_columns, wrong_names)?[..] {
+    let mut wrong_names = WRONG_COLUMN_NAMES.to_vec();
+    wrong_names.retain(|(_, column)| known_columns.contains(column));
+    if let unknown_columns @ [_, ..] = &reader.check_columns(&known_columns, &wrong_names)?[..] {
         let (name, known_names) = (path.display(), known_columns.join(", "));
         tracing::warn!("{name}: the columns {unknown_columns:?} have no effect; this command reads {known_names}");
     }
@@ -223,6 +231,24 @@ mod tests {
             assert!(read_column(name).unwrap_err().contains(&format!("rename it to {expected}")), "{name}");
         }
         assert_eq!([read_column("recorded_at"), read_column("title2")], [Ok(None), Ok(None)]);
+    }
+
+    #[test]
+    fn time_or_cell_under_a_longer_name_is_an_error() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let write_column = |name| std::fs::write(&file, format!("clip_id,forecast_weight,{name}\na,1,12")).unwrap();
+        for name in ["Available From (CET)", "AvailableFromUTC", "Rights: embargo ends", "expires_at_utc"] {
+            write_column(name);
+            let error = read_drafts(file.path(), &[], &[], None).unwrap_err().to_string();
+            assert!(error.contains("rename it to"), "{error}");
+        }
+        for name in ["cells", "cel", "Cell ID", "Cell #"] {
+            write_column(name);
+            let error = read_forecasts(file.path(), &[], &[]).unwrap_err().to_string();
+            assert!(error.contains("rename it to cell"), "{error}");
+        }
+        write_column("cellular_views");
+        assert!(read_forecasts(file.path(), &[], &[]).is_ok());
     }
 
     #[test]

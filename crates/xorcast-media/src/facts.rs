@@ -4,6 +4,7 @@ use std::io::{Read, Seek, SeekFrom};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use xorcast_proto::hls_archive::ArchivedFile;
 use xorcast_proto::{Geometry, MediaKind, MediaType, hls_archive};
 
 use crate::audio_only::has_only_audio;
@@ -43,8 +44,6 @@ pub struct FileFacts {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ContentClass {
-    #[default]
-    Unspecified,
     /// Tracks, of which none is video.
     AudioOnly,
     /// See [`Media::has_no_samples`].
@@ -55,6 +54,10 @@ pub enum ContentClass {
     Text,
     /// Opaque content that starts with zeros.
     Zeros,
+    /// Also a class of a later release.
+    #[default]
+    #[serde(other)]
+    Unspecified,
 }
 
 impl FileFacts {
@@ -73,10 +76,7 @@ pub fn inspect_file(
 ) -> Result<(Media, FileFacts), MediaError> {
     let (media, size_bytes) = (probe_media(file, named_type, geometry)?, file.seek(SeekFrom::End(0))?);
     let prefix = read_range(file, 0..size_bytes.min(CONTENT_PREFIX_BYTES))?;
-    if let Some(index_bytes) = hls_archive::parse_prefix(&prefix) {
-        let index_start = hls_archive::PREFIX_BYTES as u64;
-        let index = read_range(file, index_start..size_bytes.min(index_start + u64::from(index_bytes)))?;
-        let members = hls_archive::parse_index(&index, size_bytes).ok_or(MediaError::HlsArchive { size_bytes })?;
+    if let Some(members) = read_archive_index(file)? {
         let is_audio_only = has_only_audio(file, members, geometry).unwrap_or(false);
         let content = if is_audio_only { ContentClass::AudioOnly } else { ContentClass::Unspecified };
         let facts = FileFacts { media_type: media.media_type, content, has_proven_end: true, ..FileFacts::default() };
@@ -97,6 +97,16 @@ pub fn inspect_file(
     Ok((media, facts))
 }
 
+/// Returns each file of an HLS archive with its offset, and leaves `file` at the first. `None` for other content.
+pub fn read_archive_index(file: &mut (impl Read + Seek)) -> Result<Option<Vec<(u64, ArchivedFile)>>, MediaError> {
+    let size_bytes = file.seek(SeekFrom::End(0))?;
+    let index_start = hls_archive::PREFIX_BYTES as u64;
+    let prefix = read_range(file, 0..size_bytes.min(index_start))?;
+    let Some(index_bytes) = hls_archive::parse_prefix(&prefix) else { return Ok(None) };
+    let index = read_range(file, index_start..size_bytes.min(index_start + u64::from(index_bytes)))?;
+    hls_archive::parse_index(&index, size_bytes).map(Some).ok_or(MediaError::HlsArchive { size_bytes })
+}
+
 pub fn has_unread_video_signature(prefix: &[u8]) -> bool {
     UNREAD_VIDEO_SIGNATURES.iter().any(|&(offset, bytes)| prefix.get(offset..offset + bytes.len()) == Some(bytes))
 }
@@ -104,4 +114,10 @@ pub fn has_unread_video_signature(prefix: &[u8]) -> bool {
 /// A text has a line break, and no control characters but white space.
 pub fn is_text(prefix: &[u8]) -> bool {
     prefix.contains(&b'\n') && prefix.iter().all(|byte| !byte.is_ascii_control() || byte.is_ascii_whitespace())
+}
+
+/// Returns whether `prefix` starts a text of several lines, or HTML, XML or JSON, as a server's error message does.
+pub fn is_document(prefix: &[u8]) -> bool {
+    let text = prefix.strip_prefix("\u{feff}".as_bytes()).unwrap_or(prefix);
+    is_text(text) || matches!(text.first(), Some(b'<' | b'{')) && !text.iter().any(u8::is_ascii_control)
 }

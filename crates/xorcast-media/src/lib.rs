@@ -21,7 +21,10 @@ mod zero_runs;
 use std::io::{Read, Seek, SeekFrom};
 use std::time::Duration;
 
-pub use facts::{CONTENT_PREFIX_BYTES, ContentClass, FileFacts, has_unread_video_signature, inspect_file, is_text};
+pub use facts::{
+    CONTENT_PREFIX_BYTES, ContentClass, FileFacts, has_unread_video_signature, inspect_file, is_document, is_text,
+    read_archive_index,
+};
 pub use matroska::MatroskaError;
 pub use mp4::{Edit, MAX_INDEX_BOX_BYTES, Mp4Error};
 pub use read_order::ReadOrder;

@@ -35,3 +35,11 @@ fn signature_overrides_the_name() {
     cases.into_iter().for_each(|(bytes, expected)| assert_eq!(identify_bytes(bytes, MediaType::Mp4), expected));
     assert_eq!(identify_bytes(b"\xff\xf1\x50\x80", MediaType::Aac), MediaType::Aac);
 }
+
+#[test]
+fn content_class_of_a_later_release_is_unspecified() {
+    use serde::de::{Deserialize, IntoDeserializer, value};
+
+    let class = xorcast_media::ContentClass::deserialize(IntoDeserializer::<value::Error>::into_deserializer("later"));
+    assert_eq!(class, Ok(xorcast_media::ContentClass::Unspecified));
+}

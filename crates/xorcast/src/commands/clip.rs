@@ -281,8 +281,11 @@ async fn publish_files(
         copies.fetch_source(path).await?;
     }
     let known_ids = if selection.table.is_some() { editor.api.list_known_clip_ids().await? } else { Vec::new() };
-    let NewClips { drafts, skipped_files, other_weights } =
+    let NewClips { mut drafts, skipped_files, other_weights } =
         select_new_clips_with_known_ids(&paths, known_ids, &selection)?;
+    for draft in drafts.iter_mut().filter(|_| selection.clip_id.is_none()) {
+        draft.has_generic_id = draft.file.as_deref().is_some_and(|path| copies.has_generic_name(path));
+    }
     if !skipped_files.is_empty() {
         eprintln!("warning: these files are in no clip: {skipped_files:?}");
     }

@@ -1,6 +1,7 @@
 //! The editor's commands against a cluster of real processes.
 
 mod concurrency;
+mod given_content;
 mod hls;
 mod interruption;
 mod media;

@@ -1,15 +1,20 @@
 //! Reads subtitles, and converts SubRip to WebVTT, the format that players take.
 
+mod conversion;
+
 use std::io::Read;
 use std::path::PathBuf;
 
 use xorcast_api::Subtitles;
-use xorcast_proto::{MAX_SUBTITLE_BYTES, is_language_tag};
+use xorcast_proto::{MAX_SUBTITLE_BYTES, MediaType, is_language_tag};
 
+use self::conversion::convert_to_webvtt;
 use crate::DraftError;
 
 /// BCP 47's tag for an unknown language.
 const UNDETERMINED_LANGUAGE: &str = "und";
+/// What can follow the language in a file's name. `hi` stands for "hearing impaired" only there.
+const TRACK_FLAGS: [&str; 6] = ["sdh", "cc", "hi", "forced", "foreign", "default"];
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct SubtitleFile {
@@ -24,13 +29,9 @@ impl SubtitleFile {
         if let Some((language, path)) = text.split_once('=').filter(|(language, _)| is_language_tag(language)) {
             return Some(Self { language: language.to_owned(), path: path.into() });
         }
-        let stem = text.rsplit(['/', '\\']).next()?.rsplit_once('.').unwrap_or_default().0;
-        let language = stem
-            .rsplit_once('.')
-            .map(|(_, part)| part)
-            .filter(|part| is_language_tag(part))
-            .unwrap_or(UNDETERMINED_LANGUAGE);
-        (text != "none").then(|| Self { language: language.to_owned(), path: text.into() })
+        let path = if text.contains("://") { text.split(['?', '#']).next()? } else { text };
+        let language = find_language(path.rsplit(['/', '\\']).next()?).unwrap_or(UNDETERMINED_LANGUAGE.to_owned());
+        (text != "none").then(|| Self { language, path: text.into() })
     }
 
     pub(crate) fn load_subtitles(&self) -> Result<Subtitles, DraftError> {
@@ -43,23 +44,19 @@ impl SubtitleFile {
             return Err(wrap_error(format!("it has more than {MAX_SUBTITLE_BYTES} bytes")));
         }
         let text = String::from_utf8(bytes).map_err(|_| wrap_error("it is not UTF-8".to_owned()))?;
-        let text = convert_to_webvtt(&text).ok_or_else(|| wrap_error("expected WebVTT or SubRip".to_owned()))?;
+        let text = convert_to_webvtt(&text).map_err(wrap_error)?;
         Ok(Subtitles { language: self.language.clone(), text })
     }
 }
 
-/// Returns `None` if `text` is neither format.
-fn convert_to_webvtt(text: &str) -> Option<String> {
-    let text = text.trim_start_matches('\u{feff}').trim_start();
-    if text.starts_with("WEBVTT") {
-        return Some(text.to_owned());
-    }
-    let is_timing = |line: &str| line.starts_with(|first: char| first.is_ascii_digit()) && line.contains("-->");
-    let convert_line = |line: &str| if is_timing(line) { line.replace(',', ".") } else { line.to_owned() } + "\n";
-    text.lines()
-        .nth(1)
-        .is_some_and(is_timing)
-        .then(|| format!("WEBVTT\n\n{}", String::from_iter(text.lines().map(convert_line))))
+fn find_language(file_name: &str) -> Option<String> {
+    let (_, suffixes) = file_name.rsplit_once('.')?.0.split_once('.')?;
+    let is_flag = |suffix: &&str| TRACK_FLAGS.iter().any(|flag| flag.eq_ignore_ascii_case(suffix));
+    let is_language =
+        |tag: &String| is_language_tag(tag) && (tag.len() == 2 || MediaType::from_extension(tag).is_none());
+    let language = suffixes.rsplit('.').find(|suffix| !is_flag(suffix)).map(|suffix| suffix.replace('_', "-"));
+    let hindi = suffixes.rsplit('.').take_while(is_flag).find(|flag| flag.eq_ignore_ascii_case("hi"));
+    language.filter(is_language).or(hindi.map(str::to_owned))
 }
 
 #[cfg(test)]
@@ -78,9 +75,24 @@ mod tests {
     }
 
     #[test]
+    fn query_flag_and_extension_are_no_language() {
+        for (text, expected) in [
+            ("https://host/a.en.vtt?type=text/vtt&name=b.de.vtt#c", "en"),
+            ("why?.en.sdh.srt", "en"),
+            ("a.en_US.hi.forced.srt", "en-US"),
+            ("a.hi.srt", "hi"),
+            ("a.sdh.srt", "und"),
+            ("a.mov.srt", "und"),
+            ("en.srt", "und"),
+        ] {
+            assert_eq!(SubtitleFile::parse_argument(text).unwrap().language, expected, "{text}");
+        }
+    }
+
+    #[test]
     fn subrip_becomes_webvtt_and_other_text_is_refused() {
         let converted = convert_to_webvtt("\u{feff}1\r\n00:00:01,000 --> 00:00:02,500\r\nGoal, 1:0\r\n");
         assert_eq!(converted.unwrap(), "WEBVTT\n\n1\n00:00:01.000 --> 00:00:02.500\nGoal, 1:0\n");
-        assert_eq!(convert_to_webvtt("<html>\n<!-- a -->"), None);
+        assert!(convert_to_webvtt("<html>\n<!-- a -->").is_err());
     }
 }
