@@ -8,6 +8,9 @@ use std::path::Path;
 use tempfile::NamedTempFile;
 use xorcast_config::ConfigError;
 
+/// Starts the name of the file that [`replace_file`] writes first, and that a crash leaves in the directory.
+pub const TEMPORARY_FILE_PREFIX: &str = ".xorcast-tmp-";
+
 /// Fills `temporary_file` by `write`, and moves it to `path` atomically and durably. A failure deletes it.
 pub fn replace_file_with<T>(
     temporary_file: NamedTempFile,
@@ -25,7 +28,9 @@ pub fn replace_file(path: &Path, text: &str, mode: u32) -> Result<(), ConfigErro
     let write_file = || {
         let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
         let directory = path.parent().unwrap_or(&path);
-        let file = tempfile::Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(directory)?;
+        let mut builder = tempfile::Builder::new();
+        let file =
+            builder.prefix(TEMPORARY_FILE_PREFIX).permissions(Permissions::from_mode(mode)).tempfile_in(directory)?;
         replace_file_with(file, &path, |mut file| file.write_all(text.as_bytes()))
     };
     write_file().map_err(ConfigError::from_io(path))

@@ -82,7 +82,12 @@ impl RecordFormat {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             result => result?,
         };
-        let Some((version, payload)) = self.split_record(&bytes) else {
+        self.decode_record(&bytes, path)
+    }
+
+    /// Like [`Self::load_record`], for `bytes` of the file at `path`.
+    pub fn decode_record<T: DeserializeOwned>(&self, bytes: &[u8], path: &Path) -> io::Result<Option<T>> {
+        let Some((version, payload)) = self.split_record(bytes) else {
             if !bytes.is_empty() {
                 tracing::warn!(path = %path.display(), "the {} file is damaged and is reset", self.name);
             }

@@ -1,7 +1,8 @@
 //! Consent and the other sharing settings on disk.
 //!
-//! The record fits one disk sector and is overwritten in place, so an opt-out needs no free space. A missing or
-//! damaged record means no consent. The file's lock keeps a second phone out of the data directory.
+//! The settings and the ID of the phone that has chosen them fit one disk sector, and are overwritten in place, so an
+//! opt-out needs no free space. A missing or damaged record, or another phone's, means no consent.
+//! The file's lock keeps a second phone out of the data directory.
 
 use std::fs::{File, TryLockError};
 use std::io;
@@ -13,11 +14,15 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use xorcast_phone_core::SharingPolicy;
+use xorcast_proto::PhoneId;
 
 use crate::files::{RecordFormat, build_deletion_error, is_file_deleted, open_data_file};
 
 const SETTINGS_FILE: &str = "settings";
 const FORMAT: RecordFormat = RecordFormat { name: "settings", magic: *b"XCPS", version: 1 };
+const OWNER_FORMAT: RecordFormat = RecordFormat { name: "settings", magic: *b"XCPO", version: 1 };
+/// The owner's record follows that of the settings. Releases before 0.6.0 neither write nor read it.
+const OWNER_OFFSET: usize = 256;
 
 /// Limits on sharing, which the phone enforces in addition to consent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +55,7 @@ impl Settings {
 
 pub(crate) struct SettingsFile {
     path: PathBuf,
+    owner: PhoneId,
     /// No I/O happens under this lock, so that a stalled write cannot block an opt-out.
     file: Mutex<Arc<File>>,
     /// Orders the writes.
@@ -67,16 +73,30 @@ fn open_locked_file(path: &Path) -> io::Result<Arc<File>> {
 }
 
 impl SettingsFile {
-    pub fn open(directory: &Path) -> io::Result<(Self, Settings)> {
-        let path = directory.join(SETTINGS_FILE);
-        let settings_file = Self {
-            file: Mutex::new(open_locked_file(&path)?),
-            write_lock: Mutex::default(),
-            has_save_failed: AtomicBool::new(false),
-            path,
-        };
-        let settings = FORMAT.load_record(&settings_file.path)?.unwrap_or_default();
+    /// Settings without an owner, which an earlier release has stored, become those of `owner`.
+    pub fn open(directory: &Path, owner: PhoneId) -> io::Result<(Self, Settings)> {
+        let settings_file = Self::create_locked(directory, owner)?;
+        let bytes = std::fs::read(&settings_file.path)?;
+        let settings = FORMAT.decode_record(&bytes, &settings_file.path)?.unwrap_or_default();
+        let owner_bytes = bytes.get(OWNER_OFFSET..).unwrap_or_default();
+        if bytes.is_empty() || OWNER_FORMAT.decode_record(owner_bytes, &settings_file.path)? == Some(owner) {
+            return Ok((settings_file, settings));
+        }
+        let settings = if owner_bytes.is_empty() { settings } else { Settings::default() };
+        // The driver repeats a failed save.
+        _ = settings_file.save(|| settings);
         Ok((settings_file, settings))
+    }
+
+    /// Keeps every phone out of `directory` until the result is dropped.
+    pub fn lock_directory(directory: &Path) -> io::Result<impl Sized> {
+        Self::create_locked(directory, PhoneId(0))
+    }
+
+    fn create_locked(directory: &Path, owner: PhoneId) -> io::Result<Self> {
+        let path = directory.join(SETTINGS_FILE);
+        let file = Mutex::new(open_locked_file(&path)?);
+        Ok(Self { path, owner, file, write_lock: Mutex::default(), has_save_failed: AtomicBool::new(false) })
     }
 
     /// Returns whether `directory` has a file that [`Self::open`] has created. It is empty until the first write.
@@ -126,7 +146,10 @@ impl SettingsFile {
     pub fn write_record(&self, get_settings: impl FnOnce() -> Settings) -> io::Result<()> {
         let _guard = self.write_lock.lock();
         let file = self.file.lock().clone();
-        file.write_all_at(&FORMAT.encode_record(&get_settings()), 0)
+        let mut bytes = FORMAT.encode_record(&get_settings());
+        bytes.resize(OWNER_OFFSET, 0);
+        bytes.extend(OWNER_FORMAT.encode_record(&self.owner));
+        file.write_all_at(&bytes, 0)
     }
 }
 
@@ -134,5 +157,48 @@ impl SettingsFile {
 impl Drop for SettingsFile {
     fn drop(&mut self) {
         _ = self.file.get_mut().unlock();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CONSENT: Settings = Settings {
+        has_consent: true,
+        limits: SharingLimits { min_battery_percent: 50, upload_budget_bytes: Some(u64::MAX) },
+        uploaded_bytes: u64::MAX,
+    };
+
+    fn load_settings(directory: &Path, phone_id: u64) -> Settings {
+        SettingsFile::open(directory, PhoneId(phone_id)).unwrap().1
+    }
+
+    #[test]
+    fn settings_belong_to_the_phone_that_has_saved_them() {
+        let directory = tempfile::tempdir().unwrap();
+        SettingsFile::open(directory.path(), PhoneId(1)).unwrap().0.save(|| CONSENT).unwrap();
+        assert_eq!(load_settings(directory.path(), 1), CONSENT);
+        assert_eq!(load_settings(directory.path(), 2), Settings::default());
+    }
+
+    #[test]
+    fn settings_of_an_earlier_release_go_to_the_first_phone_only() {
+        let directory = tempfile::tempdir().unwrap();
+        std::fs::write(directory.path().join(SETTINGS_FILE), FORMAT.encode_record(&CONSENT)).unwrap();
+        assert_eq!(
+            [1, 1, 2].map(|phone_id| load_settings(directory.path(), phone_id).has_consent),
+            [true, true, false]
+        );
+    }
+
+    #[test]
+    fn damaged_owner_means_no_consent() {
+        let directory = tempfile::tempdir().unwrap();
+        let (settings_file, _) = SettingsFile::open(directory.path(), PhoneId(1)).unwrap();
+        settings_file.save(|| CONSENT).unwrap();
+        settings_file.file.lock().write_all_at(&[0], OWNER_OFFSET as u64).unwrap();
+        drop(settings_file);
+        assert!(!load_settings(directory.path(), 1).has_consent);
     }
 }

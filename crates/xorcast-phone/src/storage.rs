@@ -7,13 +7,14 @@ use std::sync::{Arc, OnceLock};
 
 use tokio::sync::{Notify, watch};
 use xorcast_phone_core::{Buffer, PieceRead, Storage};
-use xorcast_proto::{ContentId, Hash, PieceIndex, Term};
+use xorcast_proto::{ContentId, Hash, PhoneId, PieceIndex, Term};
 
 use crate::buffer::{create_unreserved_buffer, forbid_references, lacks_buffer_space};
 use crate::cache::{PieceCache, clear_index};
 use crate::create_buffer;
 use crate::files::{RecordFormat, open_data_file};
 use crate::settings::{Settings, SettingsFile};
+use crate::wipe::delete_interrupted_writes;
 
 /// Names the cluster whose content IDs the cache and the listing have. Releases before 0.4.0 did not write it.
 pub(crate) const CLUSTER_ID_FILE: &str = "cluster-id";
@@ -38,9 +39,17 @@ pub(crate) struct DiskStorage {
 
 impl DiskStorage {
     /// The cache and the listing of another cluster than `cluster_id` start empty.
-    pub fn open(directory: &Path, piece_bytes: usize, cluster_id: String) -> io::Result<(Self, Settings)> {
+    pub fn open(
+        directory: &Path,
+        phone: PhoneId,
+        piece_bytes: usize,
+        cluster_id: String,
+    ) -> io::Result<(Self, Settings)> {
         fs::create_dir_all(directory)?;
-        let (settings_file, settings) = SettingsFile::open(directory)?;
+        let (settings_file, settings) = SettingsFile::open(directory, phone)?;
+        if let Err(error) = delete_interrupted_writes(directory) {
+            tracing::warn!(%error, "cannot delete the files of an interrupted write");
+        }
         let stored_id: Option<String> = CLUSTER_ID_FORMAT.load_record(&directory.join(CLUSTER_ID_FILE))?;
         if stored_id.as_ref().is_some_and(|stored_id| *stored_id != cluster_id) {
             clear_index(directory)?;

@@ -216,7 +216,8 @@ mod tests {
     async fn abandon_fetch() -> Catalog {
         let directory = tempfile::tempdir().unwrap();
         let options = PhoneOptions::new_offline(directory.path());
-        let storage = Arc::new(DiskStorage::open(directory.path(), 1024, String::new()).unwrap().0);
+        let storage =
+            Arc::new(DiskStorage::open(directory.path(), xorcast_proto::PhoneId(1), 1024, String::new()).unwrap().0);
         let catalog = Catalog::open(&options, &storage, &Arc::new(Registry::new(String::new()))).await;
         let mut reader = connect_replica(&catalog);
         tokio::select! {

@@ -183,8 +183,13 @@ impl Driver {
                 (self.get_credentials(), self.dialer.clone(), options.data_directory.clone());
             is_token_unsaved |= is_recreated || credentials.token != saved.1;
             saved = (credentials.cluster.clone(), credentials.token.clone());
-            let result =
-                run_blocking(move || save_credentials(&credentials, &dialer, &directory, is_token_unsaved)).await;
+            let storage = self.storage.clone();
+            let result = run_blocking(move || {
+                // `Phone::stop` waits for this reference, so that no write follows a wipe.
+                let _storage = storage;
+                save_credentials(&credentials, &dialer, &directory, is_token_unsaved)
+            })
+            .await;
             if let (Err(error), false) = (&result, has_failed) {
                 tracing::warn!(%error, "cannot store the cluster's configuration");
             }

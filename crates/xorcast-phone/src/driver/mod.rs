@@ -111,7 +111,8 @@ impl Driver {
         let (path, piece_bytes) = (data_directory.clone(), cluster.venue.geometry.piece_bytes() as usize);
         let cluster_id = cluster.get_cluster_id();
         let (storage, settings) = run_blocking(move || {
-            DiskStorage::open(&path, piece_bytes, cluster_id).map_err(|cause| StartError::DataDirectory { path, cause })
+            DiskStorage::open(&path, phone, piece_bytes, cluster_id)
+                .map_err(|cause| StartError::DataDirectory { path, cause })
         })
         .await?;
         let (storage, geometry) = (Arc::new(storage), cluster.venue.geometry);

@@ -43,3 +43,28 @@ async fn issuer_revokes_and_erases_and_a_restore_erases_again() {
     )
     .await;
 }
+
+#[tokio::test]
+async fn next_fan_has_no_consent_and_a_wipe_leaves_no_interrupted_write() {
+    run_cluster_script(
+        r#"
+        start_cluster
+        xorcast token issue phone --phone-id 2 > other.token
+        start_phone --no-radio
+        stop_process $phone_pid
+        cp phone.token phone/.xorcast-tmp-Ab12Cd
+        xorcast phone --token-file other.token --data-directory phone --no-radio < /dev/null > other.events &
+        phone_pid=$!
+        wait_until 'grep -q gateway_url other.events'
+        curl -fsS "$(grep -om1 'http://[^"]*' other.events)/status" | grep '"has_consent":false'
+        [[ ! -e phone/.xorcast-tmp-Ab12Cd ]]
+        stop_process $phone_pid
+
+        for name in .xorcast-tmp-Ab12Cd .tmpAb12Cd; do cp phone.token phone/$name; done
+        echo draft > phone/.tmpOfTheApp
+        xorcast phone --wipe --data-directory phone
+        [[ $(ls -A phone) == .tmpOfTheApp ]]
+        "#,
+    )
+    .await;
+}
