@@ -107,6 +107,9 @@ pub struct Status {
     /// The age of the oldest open request of the replicated state.
     #[serde(default)]
     pub oldest_request_age_s: Option<f64>,
+    /// A planner of this replica has peering on, or a request that was accepted with it.
+    #[serde(default)]
+    pub may_order_frames: bool,
     /// The requests of the current match that their fans have left.
     #[serde(default)]
     pub abandoned_request_count: u64,

@@ -155,6 +155,8 @@ pub struct PlannerStatistics {
     pub sharer_count: usize,
     pub quarantined_count: usize,
     pub open_request_count: usize,
+    /// Peering is on, or a request that was accepted with it remains.
+    pub may_order_frames: bool,
     /// Measured bus rate.
     pub bus_mbit_s: f64,
     /// Measured share of ordered frames that reach their receivers.

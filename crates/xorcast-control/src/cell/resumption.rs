@@ -87,7 +87,9 @@ impl OpenRequests {
             context.shared.counters.resumed_count += 1;
         }
         let acceptance = &mut self.active_requests.get_mut(&id).expect("the request is active").accepted.acceptance;
-        let has_peering = acceptance.payload.has_peering;
+        // `xorcast peering off` waits for the open requests and those of the planners, and cannot know of any other.
+        let has_peering =
+            acceptance.payload.has_peering && (context.state.is_peering_enabled() || context.state.is_request_open(id));
         let is_released = context.state.get_reservation(id).is_some_and(|known| known.is_released(context.now));
         let spec = RequestSpec {
             has_peering,
@@ -106,7 +108,11 @@ impl OpenRequests {
                 resumptions.expires_at.max(deadline + acceptance.payload.get_span() + ACCEPTANCE_GRACE_PERIOD);
         }
         if deadline != presented_deadline || has_previous_key {
-            *acceptance = context.shared.config.signing_key.sign(Acceptance { deadline, ..acceptance.payload });
+            // The request is about to be open again. A phone takes other terms only with another deadline.
+            let keeps_terms = is_known || deadline == presented_deadline;
+            let has_peering = if keeps_terms { acceptance.payload.has_peering } else { has_peering };
+            let terms = Acceptance { deadline, has_peering, ..acceptance.payload };
+            *acceptance = context.shared.config.signing_key.sign(terms);
             context.send_message(phone, CoordinatorMessage::Rescheduled(Box::new(acceptance.clone())));
         }
         !is_known

@@ -11,6 +11,15 @@ use crate::Phase;
 const MAX_REOPENING_DURATION: Duration = Duration::from_secs(600);
 
 impl VenueState {
+    pub(crate) fn is_request_open(&self, id: RequestId) -> bool {
+        self.open_requests.contains_key(&id)
+    }
+
+    /// A play counts with its first deadline, which follows its acceptance as a request's does.
+    pub fn get_oldest_request_deadline(&self) -> Option<Timestamp> {
+        self.open_requests.values().map(|request| request.deadline).min()
+    }
+
     pub(crate) fn get_request_deadline(&self, id: RequestId) -> Option<Timestamp> {
         self.open_requests.get(&id).map(OpenRequest::get_last_deadline)
     }

@@ -45,6 +45,8 @@ pub fn build_status(context: &Context) -> Status {
     };
     let connected_phone_count = context.phones.count_phones();
     let planned_request_count = context.monitor.count_planned_requests();
+    let may_order_frames = (context.cells.iter())
+        .any(|cell| cell.statistics.lock().planner.as_ref().is_some_and(|(_, planner)| planner.may_order_frames));
     let mut problems = list_server_problems(context);
     problems.extend(list_token_problems(&context.surveys, &context.configs, &context.venue, &context.origin_tokens));
     let server_version = describe_version(&context.build_node_report());
@@ -83,7 +85,8 @@ pub fn build_status(context: &Context) -> Status {
         abandoned_request_count: abandoned_waits.count_durations(),
         abandoned_waits_s: median_wait_s.zip(tail_wait_s).map(Into::into),
         last_order_age_s: context.metrics.last_order_at.lock().elapsed().as_secs_f64(),
-        oldest_request_age_s: (state.get_earliest_deadline())
+        may_order_frames,
+        oldest_request_age_s: (state.get_oldest_request_deadline())
             .map(|deadline| get_timestamp().seconds_since(deadline - context.configs.initial.venue.get_deadline())),
     }
 }

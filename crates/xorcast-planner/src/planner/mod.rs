@@ -465,6 +465,8 @@ impl Planner {
             sharer_count: self.cell.phones.count_sharers(),
             quarantined_count: self.cell.phones.count_quarantined(),
             open_request_count: self.cell.requests.len(),
+            may_order_frames: self.cell.is_peering()
+                || self.cell.requests.iter().any(|(_, request)| request.has_peering),
             bus_mbit_s: self.clock.bytes_per_s() / xorcast_proto::to_bytes_per_second(1.0),
             delivery_ratio: self.cell.delivery_ratio,
             ..self.counters

@@ -73,6 +73,9 @@ async fn wait_until_radio_is_idle(
         let serving = Vec::from_iter(reports.iter().filter_map(get_serving_status));
         let is_disabled = !serving.is_empty() && serving.iter().all(|status| !status.is_peering_enabled);
         let request_age_s = serving.iter().filter_map(|status| status.oldest_request_age_s).reduce(f64::max);
+        // A postponed request can outlast its record, and a play can cause no order for a long time.
+        let is_planned = serving.iter().any(|status| status.may_order_frames);
+        let request_age_s = if is_planned { Some(f64::INFINITY) } else { request_age_s };
         match monitor.find_obstacle(queried_at, is_disabled, request_age_s) {
             Some(obstacle) if started_at.elapsed() < timeout => report_wait(&format!("peering is off; {obstacle}")),
             obstacle => return Ok(obstacle),
@@ -114,7 +117,7 @@ impl RadioMonitor {
         }
         let disabled_duration = queried_at - *self.disabled_at.get_or_insert(queried_at);
         if request_age_s >= Some(disabled_duration.as_secs_f64()) {
-            return Some("waiting for the requests that were accepted with peering");
+            return Some("waiting for the requests and plays that were accepted with peering");
         }
         self.order_expiries.iter().any(|&expiry| expiry > queried_at).then_some("waiting for the last orders to expire")
     }
