@@ -34,6 +34,8 @@ const phaseButtons = [...getElement("phases").querySelectorAll("button")];
 /** @type {State | null} */
 let state = null;
 let stateRequestCount = 0;
+/** @type {number | undefined} The cluster's write revision at the last load of the state. */
+let loadedRevision;
 /** The ID that the last file name has suggested. A later file replaces it, but not an ID that the reader has typed. */
 let suggestedId = "";
 
@@ -55,14 +57,21 @@ class RequestError extends Error {
  * @param {string} method
  * @param {string} path
  * @param {unknown} [body] A file, or a value to send as JSON.
+ * @param {number} [baseRevision] From before the reader's decision. However long the request is delayed, it then
+ *   overrides no later write.
  * @returns {Promise<any>}
  */
-function sendRequest(method, path, body) {
+function sendRequest(method, path, body, baseRevision = loadedRevision) {
   return new Promise((resolve, reject) => {
     const request = new XMLHttpRequest();
     request.open(method, `${API_URL}/${path}`);
     request.responseType = "json";
     request.setRequestHeader("Authorization", `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`);
+    if (method !== "GET") {
+      // A browser repeats a request by itself when a reused connection breaks.
+      request.setRequestHeader("Idempotency-Key", crypto.getRandomValues(new Uint32Array(4)).join("-"));
+      if (baseRevision !== undefined) request.setRequestHeader("Xorcast-Base-Revision", String(baseRevision));
+    }
     request.onloadend = () => {
       const { status, response } = request;
       if (status === 200) return resolve(response);
@@ -123,6 +132,7 @@ function askReader(question, consequence, action, answer) {
   Object.assign(answerInput, { hidden: answer === undefined, value: answer || "" });
   dialog.returnValue = "";
   dialog.showModal();
+  refreshState();
   if (answer === undefined) getElement("cancel").focus();
   else answerInput.select();
   return new Promise((resolve) => dialog.addEventListener("close", () => resolve(dialog.returnValue === "yes"), { once: true }));
@@ -150,11 +160,20 @@ async function runChange(description, change) {
 /** @returns {Promise<void>} */
 async function loadState() {
   const requestNumber = ++stateRequestCount;
-  const loadedState = await sendRequest("GET", "state");
+  const { write_revision: revision, ...loadedState } = await sendRequest("GET", "state");
+  if (requestNumber === stateRequestCount) loadedRevision = revision;
   // An unchanged list keeps its elements, and with them the focus.
   if (requestNumber !== stateRequestCount || JSON.stringify(loadedState) === JSON.stringify(state)) return;
   state = loadedState;
   renderState();
+}
+
+/**
+ * A failure shows at the reader's next action.
+ * @returns {void}
+ */
+function refreshState() {
+  if (state) loadState().catch(() => {});
 }
 
 /** @returns {Promise<void>} */
@@ -304,13 +323,16 @@ function translateMessage(message, file) {
  */
 async function publishFile(clipId, file) {
   const query = buildPublicationQuery();
+  let baseRevision = loadedRevision;
   /** @type {Clip | null} */
   const current = await sendRequest("POST", "upload-check", { clip_id: clipId, title: query.get("title"), size_bytes: file.size });
   const consequence = `The ID “${clipId}” is in use. Fans get the new video in its place.`;
   if (current && !(await askReader(`Replace ${quoteName(current)}?`, consequence, "Replace"))) return null;
+  if (current) baseRevision = loadedRevision;
   for (;;) {
     try {
-      const { clip, warnings } = await sendRequest("PUT", `publications/${encodeURIComponent(clipId)}?${query}`, file);
+      const path = `publications/${encodeURIComponent(clipId)}?${query}`;
+      const { clip, warnings } = await sendRequest("PUT", path, file, baseRevision);
       publicationForm.reset();
       const text = `Published ${quoteName(clip)} as version ${clip.version}`;
       return { text, warnings: warnings.map((/** @type {string} */ warning) => translateMessage(warning, file)) };
@@ -333,6 +355,7 @@ publicationForm.addEventListener("submit", async (event) => {
   await runChange(`publish “${file.name}”`, () => publishFile(idInput.value.trim(), file).finally(endUpload));
 });
 fileInput.addEventListener("change", () => {
+  refreshState();
   const file = fileInput.files && fileInput.files[0];
   if (file && ["", suggestedId].includes(idInput.value)) idInput.value = suggestedId = file.name.replace(/(.)\.[^.]*$/, "$1");
 });
@@ -350,8 +373,8 @@ getElement("reload").addEventListener("click", reloadState);
 getElement("sign-out").addEventListener("click", signOut);
 getElement("notice").addEventListener("click", () => String(getSelection()) || (getElement("notice").hidden = true));
 addEventListener("beforeunload", (event) => publicationForm.inert && event.preventDefault());
-// Other editors change the clips and the phase too. A failure shows at the reader's next action.
-setInterval(() => state && !document.hidden && loadState().catch(() => {}), RELOAD_INTERVAL_MS);
+// Other editors change the clips and the phase too.
+setInterval(() => document.hidden || refreshState(), RELOAD_INTERVAL_MS);
 if (sessionStorage.getItem(TOKEN_KEY)) reloadState();
 
 export {};

@@ -29,6 +29,20 @@ impl Editor {
         stored_ids: BTreeSet<String>,
         on_event: impl Fn(PublicationEvent),
     ) -> Result<Vec<Clip>, EditorError> {
+        self.commit_and_transcode(drafts, other_weights, allows_type_change, stored_ids, on_event, async {}).await
+    }
+
+    /// Like [`Self::commit_drafts`]. If a low rendition remains to be generated after the commit, this awaits
+    /// `transcoding_permit`, and holds its output during the transcoding.
+    pub async fn commit_and_transcode(
+        &self,
+        drafts: Vec<Draft>,
+        other_weights: &[Forecast],
+        allows_type_change: bool,
+        stored_ids: BTreeSet<String>,
+        on_event: impl Fn(PublicationEvent),
+        transcoding_permit: impl Future,
+    ) -> Result<Vec<Clip>, EditorError> {
         use PublicationEvent::{FileProcessed, Notice, StageEnded, StageStarted, Warning};
         let mut findings = stored_ids.into_iter().map(|clip_id| (clip_id, CatalogFinding::default())).collect();
         let mut attempt_count = 0;
@@ -68,6 +82,7 @@ impl Editor {
                         )));
                     }
                     if let Some((clip, plan)) = clips.first_mut().zip(deferred_low) {
+                        let _permit = transcoding_permit.await;
                         self.add_low_rendition(clip, plan, &on_event).await;
                     }
                     return Ok(clips);

@@ -6,7 +6,6 @@ use std::net::SocketAddr;
 use std::sync::Mutex;
 
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -15,9 +14,11 @@ use xorcast_config::{ClusterConfig, ConfigError, InvalidSetting, ServerRole};
 use xorcast_proto::PROTOCOL_VERSION;
 use xorcast_proto::Timestamp;
 
+use crate::base_revision::BacklogRevision;
 use crate::{
-    AcceptPolicy, AcceptedStream, Claims, ClientAddress, ConnectionHandle, HANDSHAKE_TIMEOUT, ServerTls, TlsIdentity,
-    Token, TokenError, accept_client, build_client_tls, build_server_tls, get_timestamp, install_default_provider,
+    AcceptPolicy, AcceptedStream, BaseRevision, Claims, ClientAddress, ConnectionHandle, HANDSHAKE_TIMEOUT, ServerTls,
+    TlsIdentity, Token, TokenError, accept_client, build_client_tls, build_server_tls, get_timestamp,
+    install_default_provider,
 };
 
 const PROTOCOL_VERSION_HEADER: &str = "xorcast-protocol-version";
@@ -28,17 +29,14 @@ pub struct HttpsListener {
     tls: ServerTls,
     policy: AcceptPolicy,
     handshakes: JoinSet<io::Result<(TlsStream<AcceptedStream>, HttpsEndpoint)>>,
-    revisions: watch::Receiver<u64>,
-    /// The value of `revisions` when the listen backlog was last found empty.
-    backlog_revision: u64,
+    backlog_revision: BacklogRevision,
 }
 
 /// One end of a connection.
 #[derive(Clone, Debug)]
 pub struct HttpsEndpoint {
     pub address: SocketAddr,
-    /// A value of [`HttpsListener::with_revisions`] from before the client connected, or 0.
-    pub prior_revision: u64,
+    base_revision: BaseRevision,
     /// `None` for the listener's own end.
     connection: Option<ConnectionHandle>,
 }
@@ -46,6 +44,10 @@ pub struct HttpsEndpoint {
 impl ClientAddress for HttpsEndpoint {
     fn get_connection(&self) -> Option<ConnectionHandle> {
         self.connection.clone()
+    }
+
+    fn get_base_revision(&self) -> Option<BaseRevision> {
+        Some(self.base_revision.clone())
     }
 }
 
@@ -56,8 +58,7 @@ impl HttpsListener {
             tls: ServerTls::new(build_server_tls(identity, None)?),
             policy: AcceptPolicy::STAFF,
             handshakes: JoinSet::new(),
-            revisions: watch::channel(0).1,
-            backlog_revision: 0,
+            backlog_revision: BacklogRevision::new(watch::channel(0).1),
         })
     }
 
@@ -66,14 +67,9 @@ impl HttpsListener {
         Self { policy, ..self }
     }
 
-    /// Sets the source of [`HttpsEndpoint::prior_revision`].
+    /// Sets the source of each connection's [`BaseRevision`].
     pub fn with_revisions(self, revisions: watch::Receiver<u64>) -> Self {
-        Self { revisions, ..self }
-    }
-
-    /// Asks the kernel, because the runtime's record of the socket's readiness is stale after a pause.
-    fn is_backlog_empty(&self) -> bool {
-        poll(&mut [PollFd::new(&self.listener, PollFlags::IN)], Some(&Timespec::default())) == Ok(0)
+        Self { backlog_revision: BacklogRevision::new(revisions), ..self }
     }
 }
 
@@ -83,17 +79,14 @@ impl axum::serve::Listener for HttpsListener {
 
     async fn accept(&mut self) -> (Self::Io, HttpsEndpoint) {
         loop {
-            let revision = *self.revisions.borrow_and_update();
-            if revision != self.backlog_revision && self.is_backlog_empty() {
-                self.backlog_revision = revision;
-            }
+            let accept =
+                self.backlog_revision.run_accept(&self.listener, || accept_client(&self.listener, self.policy));
             tokio::select! {
-                Ok(()) = self.revisions.changed() => {}
-                (stream, address) = accept_client(&self.listener, self.policy) => {
+                ((stream, address), base_revision) = accept => {
                     // Ends the connection of a client that does not read its response.
                     stream.set_user_timeout(2 * crate::HTTP_BODY_TIMEOUT);
                     let (tls, connection) = (self.tls.clone(), Some(stream.get_connection()));
-                    let peer = HttpsEndpoint { address, prior_revision: self.backlog_revision, connection };
+                    let peer = HttpsEndpoint { address, base_revision, connection };
                     self.handshakes.spawn(async move {
                         Ok((tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.accept_tls(stream)).await??, peer))
                     });
@@ -109,7 +102,7 @@ impl axum::serve::Listener for HttpsListener {
     fn local_addr(&self) -> io::Result<HttpsEndpoint> {
         Ok(HttpsEndpoint {
             address: self.listener.local_addr()?,
-            prior_revision: self.backlog_revision,
+            base_revision: self.backlog_revision.create_base_revision(),
             connection: None,
         })
     }

@@ -18,7 +18,7 @@ use hyper_util::service::TowerToHyperService;
 use tokio::task::JoinSet;
 use tower_http::timeout::TimeoutBody;
 
-use crate::ClientAddress;
+use crate::{BaseRevision, ClientAddress};
 
 /// Limit on the wait for a request's headers, from the handshake or the previous response.
 pub const HTTP_HEADER_TIMEOUT: Duration = Duration::from_secs(20);
@@ -26,8 +26,8 @@ pub const HTTP_HEADER_TIMEOUT: Duration = Duration::from_secs(20);
 pub const HTTP_BODY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Serves `router` until `shutdown` completes and the open requests have ended. Dropping the future aborts them.
-/// Each request has the [`ConnectInfo`] that `describe_connection` returned for its connection, and the
-/// extension that [`crate::classify_request`] needs.
+/// Each request has the [`ConnectInfo`] that `describe_connection` returned for its connection, the
+/// extension that [`crate::classify_request`] needs, and any [`BaseRevision`].
 pub async fn serve_http<L: Listener<Addr: ClientAddress>, T: Clone + Send + Sync + 'static>(
     mut listener: L,
     router: Router,
@@ -45,11 +45,21 @@ pub async fn serve_http<L: Listener<Addr: ClientAddress>, T: Clone + Send + Sync
             () = &mut shutdown => break,
         };
         let connection = address.get_connection();
+        let base_revision = address.get_base_revision();
         let (router, info) = (router.clone(), ConnectInfo(describe_connection(address)));
         let service = service_fn(move |mut request: Request<Incoming>| {
             request.extensions_mut().insert(info.clone());
             request.extensions_mut().insert(connection.clone());
-            router.call(request.map(|body| Body::new(RequestBody::new(body))))
+            let base_revision = base_revision.clone();
+            if let Some(base_revision) = &base_revision {
+                request.extensions_mut().insert(base_revision.clone());
+            }
+            let response = router.call(request.map(|body| Body::new(RequestBody::new(body))));
+            async move {
+                let response = response.await;
+                base_revision.iter().for_each(BaseRevision::record_response);
+                response
+            }
         });
         while connections.try_join_next().is_some() {}
         connections.spawn(drain.watch(builder.serve_connection(TokioIo::new(stream), service)));

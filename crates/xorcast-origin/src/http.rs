@@ -86,6 +86,7 @@ pub fn build_router(context: Arc<Context>, token: &xorcast_net::Token) -> Router
         .route("/metrics", get(get_metrics))
         .layer(DefaultBodyLimit::max(MAX_JSON_BYTES))
         .layer(from_fn_with_state(context.clone(), classify_connection))
+        .layer(axum::middleware::map_response(xorcast_api::server::convert_to_json))
         .with_state(context)
 }
 

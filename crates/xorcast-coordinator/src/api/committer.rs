@@ -1,49 +1,22 @@
 //! Commits the API's writes so that a delayed one cannot override a later one (journal/delayed-writes.md).
 //!
-//! A replica cannot know for how long a request has waited in a socket or in the network. It does know that the client
-//! sent the request after it connected, and after the connection's previous response. The write revision of that time
-//! is the base revision of the request. An origin that publishes for a client states the client's in a header.
+//! A request has the [`BaseRevision`] of its connection. A server that writes for a client states the client's in a header.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
-use axum::extract::{ConnectInfo, FromRequestParts, Request, State};
+use axum::extract::FromRequestParts;
 use axum::http::StatusCode;
 use axum::http::request::Parts;
-use axum::middleware::Next;
 use xorcast_api::server::parse_stated_revision;
 use xorcast_api::{BatchPart, ErrorCode};
 use xorcast_control::{Command, CommandError, Response, WriteConditions, WriteId, validate_command};
-use xorcast_net::{HttpsEndpoint, get_timestamp};
+use xorcast_net::{BaseRevision, get_timestamp};
 
 use super::audit::{AuditEntry, describe_command};
 use super::body::ReceivedBody;
 use super::error::HttpError;
-use super::handler::{ContextState, wait_for_commit};
+use super::handler::wait_for_commit;
 use crate::context::Context;
-
-/// The base revision of a connection's current or next request.
-#[derive(Clone)]
-pub struct BaseRevision {
-    revision: Arc<AtomicU64>,
-}
-
-impl BaseRevision {
-    pub fn new(client: HttpsEndpoint) -> Self {
-        Self { revision: Arc::new(client.prior_revision.into()) }
-    }
-}
-
-pub async fn advance_base_revision(
-    State(context): ContextState,
-    ConnectInfo(base_revision): ConnectInfo<BaseRevision>,
-    request: Request,
-    next: Next,
-) -> axum::response::Response {
-    let response = next.run(request).await;
-    base_revision.revision.store(*context.venue.write_revision.borrow(), Ordering::Relaxed);
-    response
-}
 
 /// The extractor through which a handler changes the replicated state.
 pub struct Committer {
@@ -61,8 +34,7 @@ impl FromRequestParts<Arc<Context>> for Committer {
     type Rejection = HttpError;
 
     async fn from_request_parts(parts: &mut Parts, context: &Arc<Context>) -> Result<Self, HttpError> {
-        let ConnectInfo(BaseRevision { revision }) =
-            parts.extensions.get().expect("serve_api adds the connection's info");
+        let connection_revision: &BaseRevision = parts.extensions.get().expect("serve_http adds the base revision");
         let audit_entry = parts.extensions.get().cloned().expect("check_access audits every write");
         let body: ReceivedBody = parts.extensions.get().cloned().expect("check_access reads every write's body");
         let conditions = parts.extensions.get().cloned().expect("a route that commits is linearizable");
@@ -70,7 +42,7 @@ impl FromRequestParts<Arc<Context>> for Committer {
         let write_id = body.write_id;
         let mut committer = Self {
             context: context.clone(),
-            base_revision: stated_revision.unwrap_or(revision.load(Ordering::Relaxed)),
+            base_revision: stated_revision.unwrap_or(connection_revision.get_value()),
             has_stated_revision: stated_revision.is_some(),
             conditions,
             audit_entry,

@@ -37,7 +37,6 @@ use xorcast_api::MAX_BODY_BYTES;
 use xorcast_net::{HttpsListener, classify_request, serve_http};
 
 use self::access::{Consistency, Permission, check_access};
-use self::committer::{BaseRevision, advance_base_revision};
 use self::openapi::{DocumentBuilder, OPENAPI_PATH, delete, get, omit_endpoint, patch, post, put};
 use crate::context::Context;
 
@@ -46,7 +45,7 @@ pub async fn serve_api(context: Arc<Context>, listener: HttpsListener) -> io::Re
     context.raft.wait_until_loaded().await;
     let listener = listener.with_revisions(context.venue.write_revision.subscribe());
     tokio::select! {
-        () = serve_http(listener, build_router(context.clone()), BaseRevision::new, std::future::pending()) => {}
+        () = serve_http(listener, build_router(context.clone()), drop, std::future::pending()) => {}
         never = crate::retention::compact_log_daily(&context.venue, &context.raft) => match never {},
         result = dashboard::sample_cluster(&context) => return result,
     }
@@ -165,6 +164,5 @@ fn build_router(context: Arc<Context>) -> Router {
         .layer(axum::middleware::from_fn(dashboard::accept_basic_authentication))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(map_response(xorcast_api::server::convert_to_json))
-        .layer(from_fn_with_state(context.clone(), advance_base_revision))
         .with_state(context)
 }

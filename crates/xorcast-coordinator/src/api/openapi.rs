@@ -177,7 +177,7 @@ impl DocumentBuilder {
         let settings =
             SchemaSettings::draft2020_12().with(|settings| settings.definitions_path = "/components/schemas".into());
         let mut builder = Self { paths: json!({}), schemas: settings.into_generator() };
-        async fn publish_body(_: Query<UploadQuery>, _: Bytes) -> Json<UploadResult> {
+        async fn publish_body(_: Committer, _: Query<UploadQuery>, _: Bytes) -> Json<UploadResult> {
             unreachable!("an origin has the handler")
         }
         builder.add_operation(xorcast_api::PUBLICATIONS_PATH, &put(publish_body), "editor");

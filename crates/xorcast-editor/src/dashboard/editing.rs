@@ -6,11 +6,14 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
+use axum::extract::DefaultBodyLimit;
 use axum::http::StatusCode;
+use axum::middleware::map_response;
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use xorcast_api::{ApiClient, ClipDetails, ClipUpdate, Phase};
+use xorcast_api::server::convert_to_json;
+use xorcast_api::{ClipDetails, ClipUpdate, Phase};
 use xorcast_config::ClusterConfig;
 
 use super::caller::{Caller, ConfigSource};
@@ -21,6 +24,9 @@ use crate::{Editor, EditorError};
 
 /// Where the routes are mounted, below the page's path.
 pub const EDITING_PATH: &str = "/api";
+
+/// Limit on a JSON body, which has at most an ID and a title.
+const MAX_JSON_BYTES: usize = 64 << 10;
 
 /// The response to a write has its warnings.
 type WriteResult = Result<Json<Vec<String>>, EditingError>;
@@ -34,6 +40,8 @@ pub fn build_editing_router<S>(get_config: impl Fn() -> Arc<ClusterConfig> + Sen
         .route("/phase", put(set_phase))
         .route("/upload-check", post(check_upload))
         .route("/publications/{clip_id}", put(forward_upload))
+        .layer(DefaultBodyLimit::max(MAX_JSON_BYTES))
+        .layer(map_response(convert_to_json))
         .with_state(Arc::new(get_config) as ConfigSource)
 }
 
@@ -41,16 +49,20 @@ pub fn build_editing_router<S>(get_config: impl Fn() -> Arc<ClusterConfig> + Sen
 struct EditingState {
     phase: Phase,
     can_change_phase: bool,
+    /// The page states it as the base revision of its writes.
+    write_revision: u64,
     /// Newest first.
     clips: Vec<ClipRow>,
 }
 
-async fn get_state(Caller { api, is_operator, .. }: Caller) -> Result<Json<EditingState>, EditingError> {
-    let mut clips = api.list_clips().await?;
+async fn get_state(caller: Caller) -> Result<Json<EditingState>, EditingError> {
+    let write_revision = caller.advance_revision().await?;
+    let mut clips = caller.api.list_clips().await?;
     clips.sort_by_key(|clip| Reverse(clip.content));
     // The client stays with the replica of that linearizable read, so the phase is current too.
-    let phase = api.get_status().await?.phase;
-    Ok(Json(EditingState { phase, can_change_phase: is_operator, clips: clips.into_iter().map(Into::into).collect() }))
+    let phase = caller.api.get_status().await?.phase;
+    let clips = clips.into_iter().map(Into::into).collect();
+    Ok(Json(EditingState { phase, can_change_phase: caller.is_operator, write_revision, clips }))
 }
 
 #[derive(Deserialize)]
@@ -60,31 +72,34 @@ struct TitleChange {
     title: String,
 }
 
-async fn set_title(Caller { api, .. }: Caller, Json(change): Json<TitleChange>) -> WriteResult {
+async fn set_title(caller: Caller, Json(change): Json<TitleChange>) -> WriteResult {
     let details = ClipDetails { title: Some(change.title), ..ClipDetails::default() };
-    api.update_clips(&[ClipUpdate { clip_id: change.clip_id, version: change.version, manifest: None, details }])
-        .await?;
-    Ok(list_warnings(&api))
+    let update = ClipUpdate { clip_id: change.clip_id, version: change.version, manifest: None, details };
+    caller.api.update_clips(&[update]).await?;
+    Ok(finish_write(&caller).await)
 }
 
-async fn take_down_clip(Caller { config, token, .. }: Caller, Json(clip_id): Json<String>) -> WriteResult {
-    let editor = Editor::new(&config, &token);
-    let editor = editor.map_err(|error| EditingError::new(StatusCode::INTERNAL_SERVER_ERROR, error))?;
-    let result = editor.take_down_clips(&[clip_id]).await;
-    let mut warnings = list_warnings(&editor.api);
-    match result {
-        Ok(_) => {}
-        Err(error @ EditorError::FilesRemain(_)) => warnings.push(error.to_string()),
+async fn take_down_clip(caller: Caller, Json(clip_id): Json<String>) -> WriteResult {
+    let editor = Editor::new(&caller.config, &caller.token);
+    let mut editor = editor.map_err(|error| EditingError::new(StatusCode::INTERNAL_SERVER_ERROR, error))?;
+    editor.api = caller.api.clone();
+    let remaining_files = match editor.take_down_clips(&[clip_id]).await {
+        Ok(_) => None,
+        Err(error @ EditorError::FilesRemain(_)) => Some(error.to_string()),
         Err(error) => return Err(error.into()),
-    }
+    };
+    let mut warnings = finish_write(&caller).await;
+    warnings.extend(remaining_files);
     Ok(warnings)
 }
 
-async fn set_phase(Caller { api, .. }: Caller, Json(phase): Json<Phase>) -> WriteResult {
-    api.change_phase(phase, || ()).await?;
-    Ok(list_warnings(&api))
+async fn set_phase(caller: Caller, Json(phase): Json<Phase>) -> WriteResult {
+    caller.api.change_phase(phase, || ()).await?;
+    Ok(finish_write(&caller).await)
 }
 
-fn list_warnings(api: &ApiClient) -> Json<Vec<String>> {
-    Json(Vec::from_iter(api.get_confirmation_warning().map(str::to_owned)))
+/// Returns the write's warnings.
+async fn finish_write(caller: &Caller) -> Json<Vec<String>> {
+    caller.record_write().await;
+    Json(Vec::from_iter(caller.api.get_confirmation_warning().map(str::to_owned)))
 }

@@ -15,11 +15,11 @@ use axum::routing::get;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use xorcast_api::{ApiClient, merge_problems};
+use xorcast_api::{ApiClient, POLICY_POLL_INTERVAL, merge_problems};
 use xorcast_config::ClusterConfig;
 use xorcast_dashboard::render_message_page;
 use xorcast_diagnostics::create_alert;
-use xorcast_net::{HttpListener, generate_random_bytes, serve_http};
+use xorcast_net::{RevisionListener, generate_random_bytes, serve_http};
 
 use super::{EDITING_PATH, build_editing_router, build_page_headers};
 
@@ -29,7 +29,7 @@ type Cluster = (ApiClient, Arc<ClusterConfig>);
 pub struct DashboardProxy {
     url: String,
     cluster: watch::Sender<Cluster>,
-    _server: JoinSet<()>,
+    _tasks: JoinSet<()>,
 }
 
 impl DashboardProxy {
@@ -45,12 +45,12 @@ impl DashboardProxy {
         let editing_router = build_editing_router(move || configs.borrow().1.clone());
         let router =
             Router::new().route(&path, get(forward_page)).nest(&format!("{path}{EDITING_PATH}"), editing_router);
-        let router = router.with_state(clusters);
-        Ok(Self {
-            url,
-            cluster,
-            _server: JoinSet::from_iter([serve_http(HttpListener(listener), router, drop, std::future::pending())]),
-        })
+        let (revision, revisions) = watch::channel(0);
+        let mut tasks = JoinSet::new();
+        tasks.spawn(follow_write_revision(clusters.clone(), revision));
+        let listener = RevisionListener::new(listener, revisions);
+        tasks.spawn(serve_http(listener, router.with_state(clusters), drop, std::future::pending()));
+        Ok(Self { url, cluster, _tasks: tasks })
     }
 
     pub fn replace_client(&self, client: ApiClient, config: ClusterConfig) {
@@ -59,6 +59,19 @@ impl DashboardProxy {
 
     pub fn get_url(&self) -> &str {
         &self.url
+    }
+}
+
+/// A replica answers the poll at the next write.
+async fn follow_write_revision(clusters: watch::Receiver<Cluster>, revision: watch::Sender<u64>) {
+    loop {
+        let client = clusters.borrow().0.clone();
+        let known_revision = *revision.borrow();
+        match client.get_origin_policy(Some(known_revision)).await {
+            Ok(policy) if policy.write_revision > known_revision => _ = revision.send_replace(policy.write_revision),
+            Ok(policy) if policy.write_revision == known_revision => {}
+            _ => tokio::time::sleep(POLICY_POLL_INTERVAL).await,
+        }
     }
 }
 

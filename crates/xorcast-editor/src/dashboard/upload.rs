@@ -1,14 +1,18 @@
 //! Streams a browser's upload to an origin's endpoint for a publication in one request.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, RawQuery};
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, HeaderName, StatusCode, header};
 use futures_util::future::select_ok;
 use serde::Deserialize;
-use xorcast_api::{ApiError, ErrorBody, KnownClipIds, PUBLICATIONS_PATH, UPLOAD_CHECK_PATH, UploadResult};
+use xorcast_api::server::DrainedBody;
+use xorcast_api::{
+    ApiError, BASE_REVISION_HEADER, ErrorBody, IDEMPOTENCY_KEY_HEADER, KnownClipIds, PUBLICATIONS_PATH,
+    UPLOAD_CHECK_PATH, UploadResult,
+};
 use xorcast_coding::validate_clip_size;
 use xorcast_config::{Address, ServerRole};
 use xorcast_net::build_https_client;
@@ -19,8 +23,17 @@ use super::clip_row::ClipRow;
 use super::error::EditingError;
 
 const CHECK_TIMEOUT: Duration = Duration::from_secs(15);
-/// Covers the upload, ffmpeg and the commit. It ends the wait for an origin that has been paused.
-const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(1800);
+/// An upload and its transcoding can take any time, so these probes detect a paused origin.
+const PROBE_INTERVAL: Duration = Duration::from_secs(5);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The headers that describe the body, or identify the request.
+const FORWARDED_HEADERS: [HeaderName; 5] = [
+    header::CONTENT_TYPE,
+    header::CONTENT_LENGTH,
+    header::CONTENT_RANGE,
+    header::CONTENT_ENCODING,
+    HeaderName::from_static(IDEMPOTENCY_KEY_HEADER),
+];
 
 #[derive(Deserialize)]
 pub(super) struct UploadPlan {
@@ -51,17 +64,34 @@ pub(super) async fn forward_upload(
     mut headers: HeaderMap,
     body: Body,
 ) -> Result<Json<UploadResult>, EditingError> {
+    let body = DrainedBody::new(body, &headers);
     validate_clip_id(&clip_id).map_err(create_input_error)?;
     let (client, address) = select_origin(&caller).await?;
     let url = address.format_url(&PUBLICATIONS_PATH.replace("/{clip_id}", ""));
     let mut url = reqwest::Url::parse(&url).map_err(create_unavailable_error)?;
     url.path_segments_mut().expect("an HTTPS URL has a path").push(&clip_id);
     url.set_query(query.as_deref());
-    let headers =
-        [header::CONTENT_TYPE, header::CONTENT_LENGTH].map(|name| Some((name.clone(), headers.remove(name)?)));
-    let request = client.put(url).headers(headers.into_iter().flatten().collect()).timeout(PUBLICATION_TIMEOUT);
-    let response = send_to_origin(request.body(reqwest::Body::wrap_stream(body.into_data_stream()))).await?;
-    response.json().await.map(Json).map_err(convert_transport_error)
+    let headers = FORWARDED_HEADERS.map(|name| Some((name.clone(), headers.remove(name)?)));
+    let request = client.put(url).headers(headers.into_iter().flatten().collect());
+    let request = request.header(BASE_REVISION_HEADER, caller.base_revision).body(reqwest::Body::wrap_stream(body));
+    let result = tokio::select! {
+        result = async { send_to_origin(request).await?.json().await.map_err(convert_transport_error) } => result?,
+        error = wait_until_unresponsive(&client, address) => return Err(convert_transport_error(error)),
+    };
+    caller.record_write().await;
+    Ok(Json(result))
+}
+
+async fn wait_until_unresponsive(client: &reqwest::Client, address: &Address) -> reqwest::Error {
+    let mut answered_at = Instant::now();
+    loop {
+        tokio::time::sleep(PROBE_INTERVAL).await;
+        match client.get(address.format_url("/healthz")).timeout(PROBE_TIMEOUT).send().await {
+            Ok(_) => answered_at = Instant::now(),
+            Err(error) if answered_at.elapsed() > PROBE_TIMEOUT => return error,
+            Err(_) => {}
+        }
+    }
 }
 
 /// Returns a client with the caller's token, and the first origin that permits its upload.

@@ -10,12 +10,16 @@ use http_body_util::BodyExt;
 use tokio::net::TcpListener;
 
 use super::{AcceptPolicy, AcceptedStream, ConnectionClass, ConnectionHandle, accept_client};
-use crate::{Claims, Scope};
+use crate::{BaseRevision, Claims, Scope};
 
 /// What a listener of [`crate::serve_http`] knows about a client.
 pub trait ClientAddress {
     /// Returns `None` for a connection that is never evicted.
     fn get_connection(&self) -> Option<ConnectionHandle>;
+
+    fn get_base_revision(&self) -> Option<BaseRevision> {
+        None
+    }
 }
 
 impl ClientAddress for () {
@@ -33,14 +37,20 @@ impl ClientAddress for std::net::SocketAddr {
 /// A listener without TLS, for a local page.
 pub struct HttpListener(pub TcpListener);
 
+impl HttpListener {
+    pub(crate) async fn accept_stream(listener: &TcpListener) -> AcceptedStream {
+        let (stream, _) = accept_client(listener, AcceptPolicy::STAFF).await;
+        stream.get_connection().set_class(ConnectionClass::Anonymous);
+        stream
+    }
+}
+
 impl axum::serve::Listener for HttpListener {
     type Io = AcceptedStream;
     type Addr = ();
 
     async fn accept(&mut self) -> (AcceptedStream, ()) {
-        let (stream, _) = accept_client(&self.0, AcceptPolicy::STAFF).await;
-        stream.get_connection().set_class(ConnectionClass::Anonymous);
-        (stream, ())
+        (Self::accept_stream(&self.0).await, ())
     }
 
     fn local_addr(&self) -> io::Result<()> {

@@ -141,3 +141,59 @@ async fn publication_that_waits_at_a_paused_origin_yields_to_a_takedown_and_a_la
     "#;
     assert_eq!(list_results(&run_cluster_script(script).await), [json!([])]);
 }
+
+#[tokio::test]
+async fn origin_publishes_only_a_whole_file_and_answers_every_error_in_json() {
+    let script = r#"
+        start_cluster
+        expect_status() { call_api --no-fail -w ' %{http_code}' "${@:2}" | grep -x "{.error.:.*} $1"; }
+        url=${origin_urls[0]}/v1/publications
+        expect_status 400 -C 1000 -T goal.bin $url/tail
+        expect_status 415 -H 'Content-Encoding: gzip' -T goal.bin $url/encoded
+        expect_status 400 -T goal.bin "$url/latin?title=M%FCller"
+        expect_status 400 -T goal.bin $url/M%FCller
+        expect_status 404 -T goal.bin ${origin_urls[0]}/v1/publication/goal
+        expect_status 405 -X POST ${origin_urls[0]}/v1/stored-files
+        url=${replica_urls[0]}/dashboard/api
+        expect_status 400 -H 'Content-Range: bytes 1-4/5' -X PUT --data-binary tail $url/publications/tail
+        head -c 3000000 /dev/zero > large.json
+        expect_status 413 -H 'Content-Type: application/json' -T large.json $url/title
+        echo "RESULT $(call_api ${replica_urls[0]}/v1/clip-ids)"
+    "#;
+    assert_eq!(list_results(&run_cluster_script(script).await), [json!(["goal"])]);
+}
+
+#[tokio::test]
+async fn transcodings_delay_no_publication_and_a_repetition_finishes_an_interrupted_one() {
+    let script = r#"
+        ffmpeg -v error -f lavfi -i testsrc2=d=1:s=640x360 -crf 10 video.mp4
+        mkdir bin
+        cat > bin/ffmpeg <<END
+#!/bin/sh
+case "\$*" in *libx264*) until [ -e $PWD/resumed ] || [ ! -d $PWD ]; do sleep 0.1; done ;; esac
+exec $(command -v ffmpeg) "\$@"
+END
+        chmod +x bin/ffmpeg
+        PATH=$PWD/bin:$PATH
+        start_cluster
+        upload() {
+            exec curl -fsS --cacert ca.pem -H "Authorization: Bearer $(cat secrets/editor.token)" -H 'Idempotency-Key: 1' \
+                -T video.mp4 ${origin_urls[0]}/v1/publications/video-$1
+        }
+        curl_pids=()
+        for index in 0 1 2; do
+            upload $index > $index.json & curl_pids+=($!)
+            wait_until "call_api ${replica_urls[0]}/v1/clip-ids | grep video-$index"
+        done
+        kill ${curl_pids[0]}
+        wait ${curl_pids[0]} || true
+        touch resumed
+        wait ${curl_pids[1]} ${curl_pids[2]}
+        (upload 0 > 0.json)
+        for index in 0 1 2; do echo; echo "RESULT $(cat $index.json)"; done
+    "#;
+    let results = list_results(&run_cluster_script(script).await);
+    let summarize_result =
+        |result: &Value| (result["clip"]["version"].as_u64(), result["clip"]["low_rendition"].is_object());
+    assert_eq!(Vec::from_iter(results.iter().map(summarize_result)), [(Some(1), true); 3], "{results:?}");
+}
