@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures_util::future::OptionFuture;
 use futures_util::stream::{self, StreamExt};
-use xorcast_api::{Clip, ClipDetails, ClipUpdate, LowRendition, Poster};
+use xorcast_api::{ApiError, Clip, ClipDetails, ClipUpdate, ErrorCode, LowRendition, Poster};
 use xorcast_proto::{Geometry, MAX_POSTER_BYTES, MAX_TOTAL_POSTER_BYTES, MediaType};
 use xorcast_validation::{FileSummary, check_low_rendition};
 
@@ -205,20 +205,33 @@ impl Editor {
             let mut file = self.transcode_published_video(clip, &video, kbit_s).await?;
             file.adopt_duration(crate::media_file::get_stored_duration(clip));
             let manifest = file.upload_content(&self.publisher).await.map_err(io::Error::other)?;
-            let is_unchanged = |listed: &Clip| listed.content == clip.content && listed.low_rendition.is_none();
-            if !self.api.list_clips().await.map_err(io::Error::other)?.iter().any(is_unchanged) {
-                return Ok(None);
-            }
             let low_rendition = Some(LowRendition { manifest, media_type: file.summary.facts.media_type });
             let details = ClipDetails { low_rendition, ..ClipDetails::default() };
             let update = ClipUpdate { clip_id: clip.clip_id.clone(), version: clip.version, manifest: None, details };
-            Ok(self.api.update_clips(&[update]).await.map_err(io::Error::other)?.pop())
+            self.commit_low_rendition(clip, update).await.map_err(io::Error::other)
         };
         let result: io::Result<_> = update_clip.await;
         on_event(PublicationEvent::StageEnded);
         match result {
             Ok(updated) => updated.into_iter().for_each(|updated| *clip = updated),
             Err(error) => on_event(PublicationEvent::Warning(describe_failure("low rendition", &clip.clip_id, &error))),
+        }
+    }
+
+    /// Commits `update` only while `clip` is listed with its file and without a low rendition.
+    async fn commit_low_rendition(&self, clip: &Clip, update: ClipUpdate) -> Result<Option<Clip>, ApiError> {
+        let is_unchanged = |listed: &Clip| listed.content == clip.content && listed.low_rendition.is_none();
+        loop {
+            let revision = self.api.fetch_write_revision().await?;
+            if !self.api.list_clips().await?.iter().any(is_unchanged) {
+                return Ok(None);
+            }
+            let api = self.api.clone().with_base_revision(revision);
+            match api.update_clips(std::slice::from_ref(&update)).await {
+                // Another write to the clip has succeeded since `revision`.
+                Err(ApiError::Rejected { code: Some(ErrorCode::LaterWrite), .. }) => {}
+                result => return Ok(result?.pop()),
+            }
         }
     }
 
