@@ -38,7 +38,9 @@ async fn consent_is_off_until_given_and_survives_restarts() {
     }
     let path = directory.path().join("settings");
     let mut bytes = fs::read(&path).unwrap();
-    assert_eq!(bytes, b"XCPS\x17\xd2\xc5\x9a\x01\x05\x01\x1e\x01\x05\x00");
+    let settings_record = b"XCPS\x17\xd2\xc5\x9a\x01\x05\x01\x1e\x01\x05\x00";
+    let owner_record = b"XCPO\xf2\xb2\x9f\x90\x01\x01\x01";
+    assert_eq!(bytes, [&settings_record[..], &[0; 241], owner_record].concat());
     bytes[11] ^= 1;
     fs::write(path, bytes).unwrap();
     assert!(!start_phone(directory.path()).await.get_status().has_consent);

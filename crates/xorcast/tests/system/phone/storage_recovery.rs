@@ -66,9 +66,17 @@ async fn upload_count_survives_a_crash_with_and_without_a_budget() -> Result<()>
     let requester = Phone::start(cluster.build_app_options(PhoneId(2), 0)).await?;
     cluster.operator.start_match().await?;
     let settings_path = cluster.phone_launcher.get_data_directory(PHONE).join("settings");
+    // Only the same phone ID reads the count. In a cluster without servers, it does not displace the sharer.
+    let venue = cluster.setup.config.venue.clone();
+    let topology = xorcast_cluster::Topology::allocate_loopback(1, 1, venue.cell_count)?;
+    let offline_setup = xorcast_cluster::ClusterSetup::generate(venue, topology)?;
     // A copy of the file is what a crash at that moment would leave.
     let read_stored_count = async || -> Result<u64> {
-        let options = cluster.build_app_options(PhoneId(3), 0);
+        let options = xorcast_phone::PhoneOptions {
+            cluster: offline_setup.config.clone(),
+            token: offline_setup.issue_token(xorcast_net::Scope::Phone(PHONE)),
+            ..cluster.build_app_options(PhoneId(3), 0)
+        };
         fs::create_dir_all(&options.data_directory)?;
         fs::copy(&settings_path, options.data_directory.join("settings"))?;
         let phone = Phone::start(options).await?;
