@@ -24,7 +24,7 @@ The seed fixes the choices, but not the processes' timing, so a failure keeps it
 | On a link below about 0.45 Mbit/s, [a phone fetched from both origins at once](bugs/very-slow-link-receives-duplicates.md): 1.9 MB for a clip of 0.6 MB, and up to 97 s late | `LateRequest`, without any fault. The bytes per link and second showed a saturated link with few useful bytes, and the sequence numbers ruled out retransmissions. Fixed |
 | A play's refused booking ended the response of an accepted request for the same version | `DroppedRequest`, once in about 40 runs. Fixed |
 | [Late requests on Wi-Fi channels](bugs/late-requests-on-channels-at-saturated-origin.md) | `LateRequest`, `LatePlay` |
-| A restore lost two placement reports that all replicas had confirmed 0.1 s earlier | `PlacementForgotten`. It is by design, and the phones repeated them after 14 s, but the manual did not say so |
+| A restore lost two placement reports that all replicas had confirmed 0.1 s earlier | `PlacementForgotten`. The phones repeated them after 14 s. The checker excused it at first; it is [fixed](bugs/restore-loses-confirmed-placement.md) |
 
 ## The latest check
 

@@ -14,7 +14,7 @@ A rule marked ⏱ is a time limit. It counts only on idle cores, and only where 
 | 2 | Stale pieces are never a success | `StaleRead`: an acceptance is a linearizable read of the clip |
 | 3 | An accepted request completes within 20 s, although a replica or peers crash | `LateRequest` ⏱ |
 | 4 | A piece counts as placed only after verified storage and a majority's record | Not checked: no interface shows a report before its acknowledgment, and a killed process loses no unsynced write |
-| 5 | Restarts never forget a placement | `PlacementForgotten`: `GET /v1/phones/{id}` at any replica covers the last confirmed report. A report of the last 2 s before a restore may be missing until the phone has repeated it |
+| 5 | Restarts never forget a placement | `PlacementForgotten`: `GET /v1/phones/{id}` at any replica covers the last confirmed report, also after a restore |
 | 6 | An opted-out phone is never scheduled to transmit | `FrameWithoutConsent`, without tolerance; `OrderAfterLease`; `OrderAfterOptOut` ⏱, for orders after a round trip and 0.55 s |
 | 7 | A request may be refused, but is never dropped after its acceptance | `DroppedRequest`: it ends within 150 s of the load, fails only for a revoked token, and its URL is readable |
 | 8 | The fallback does not stampede the server | `OriginOverCap`, for each whole second of the origins' own logs, with two origins. The manual promises any second, and any number |

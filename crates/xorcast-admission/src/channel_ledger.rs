@@ -133,6 +133,11 @@ impl ChannelLedger {
         self.request_channels.remove(&request).inspect(|&channel| _ = self.claims.remove(&(channel, request)));
     }
 
+    pub fn retain_claims(&mut self, is_kept: impl Fn(&RequestId) -> bool) {
+        self.claims.retain(|(_, request), _| is_kept(request));
+        self.request_channels.retain(|request, _| is_kept(request));
+    }
+
     /// Removes the claims that have ended by `now`, or were measured after `latest_time`. Planners report open ones again.
     pub fn remove_outdated_claims(&mut self, now: Timestamp, latest_time: Timestamp) {
         let is_outdated = |_: &_, claim: &mut ChannelClaim| !claim.is_current(now) || claim.measured_at > latest_time;

@@ -9,7 +9,7 @@ use futures_util::future::BoxFuture;
 use tokio::sync::watch;
 use xorcast_archive::{STALL_TIMEOUT, Transport};
 use xorcast_coding::SigningKey;
-use xorcast_config::{ClusterConfig, ConfigError, ServerRole};
+use xorcast_config::{Address, ClusterConfig, ConfigError, ServerRole};
 use xorcast_net::{Claims, Scope, Token, create_https_client_builder};
 
 use crate::client::send_once;
@@ -18,6 +18,8 @@ use crate::client::send_once;
 pub const LOG_PATH: &str = "/v1/log";
 /// The path at which an origin answers requests for its archive.
 pub const ARCHIVE_PATH: &str = "/v1/archive";
+/// On a pull: the `http_address` at which the origin runs, which a restored configuration can lack.
+pub const ORIGIN_ADDRESS_HEADER: &str = "xorcast-origin-address";
 /// A replica reads the archives before its clock has been checked, so no plausible offset may expire its token.
 const READER_TOKEN_LIFETIME: Duration = Duration::from_hours(100 * 365 * 24);
 
@@ -27,12 +29,17 @@ pub struct ArchiveTransport {
     configs: watch::Receiver<Arc<ClusterConfig>>,
     role: ServerRole,
     path: &'static str,
+    origin_address: Option<Address>,
 }
 
 impl ArchiveTransport {
-    /// `token` is an origin's.
-    pub fn to_replicas(configs: watch::Receiver<Arc<ClusterConfig>>, token: &Token) -> Result<Self, ConfigError> {
-        Self::new(configs, ServerRole::Coordinator, LOG_PATH, token)
+    /// `token` and `http_address` are an origin's.
+    pub fn to_replicas(
+        configs: watch::Receiver<Arc<ClusterConfig>>,
+        token: &Token,
+        http_address: Address,
+    ) -> Result<Self, ConfigError> {
+        Ok(Self { origin_address: Some(http_address), ..Self::new(configs, ServerRole::Coordinator, LOG_PATH, token)? })
     }
 
     /// `token_key` is the coordinators'. The token that the origins get permits nothing but reading their archives.
@@ -51,7 +58,8 @@ impl ArchiveTransport {
         token: &Token,
     ) -> Result<Self, ConfigError> {
         let builder = create_https_client_builder(&configs.borrow(), role, Some(token))?.read_timeout(STALL_TIMEOUT);
-        Ok(Self { client: builder.build().map_err(|error| ConfigError::Tls(error.to_string()))?, configs, role, path })
+        let client = builder.build().map_err(|error| ConfigError::Tls(error.to_string()))?;
+        Ok(Self { client, configs, role, path, origin_address: None })
     }
 }
 
@@ -69,7 +77,11 @@ impl Transport for ArchiveTransport {
             .map(|address| address.format_url(self.path));
         Box::pin(async move {
             let url = url.ok_or_else(|| io::Error::other(format!("the configuration has no server {index}")))?;
-            let result = async { Ok(send_once(self.client.post(url).body(request)).await?.bytes().await?) };
+            let mut request = self.client.post(url).body(request);
+            if let Some(address) = &self.origin_address {
+                request = request.header(ORIGIN_ADDRESS_HEADER, address.to_string());
+            }
+            let result = async { Ok(send_once(request).await?.bytes().await?) };
             result.await.map_err(|error| match error {
                 crate::ApiError::Unavailable { causes } => io::Error::other(causes.concat()),
                 crate::ApiError::Rejected { message, .. } | crate::ApiError::Waiting { message } => {

@@ -17,13 +17,11 @@ const PLACEMENT_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Returns whether everything that this replica has applied is confirmed within the timeout of staff writes.
 ///
-/// The replicas usually confirm a write just before an archive has it. A restore would lose it then, and unlike a phone,
-/// nobody repeats it. So while an origin runs, all replicas suffice only after the timeout.
+/// The replicas usually confirm a write just before an archive has it. A restore would lose it then.
+/// So while an origin runs, all replicas suffice only after the timeout.
 pub async fn confirm_staff_write(surveys: &Surveys, venue: &SharedVenue, raft: &RaftNode<SharedVenue>) -> bool {
     let index = raft.get_applied_index();
-    let has_running_origin = venue.read_state().get_origin_health().iter().any(|origin| origin.is_alive)
-        || surveys.origins.lock().list_samples().next().is_some();
-    _ = match has_running_origin {
+    _ = match has_running_origin(surveys, venue) {
         true => timeout(STAFF_TIMEOUT, raft.wait_for_archive()).await,
         false => timeout(STAFF_TIMEOUT, raft.wait_for_confirmation()).await,
     };
@@ -31,6 +29,15 @@ pub async fn confirm_staff_write(surveys: &Surveys, venue: &SharedVenue, raft: &
 }
 
 /// Returns whether the placement reports that this replica has applied are confirmed within their timeout.
-pub async fn confirm_placement(raft: &RaftNode<SharedVenue>) -> bool {
-    timeout(PLACEMENT_TIMEOUT, raft.wait_for_confirmation()).await.is_ok()
+/// While an origin runs, all replicas do not suffice, because a restore would then forget a confirmed report.
+pub async fn confirm_placement(surveys: &Surveys, venue: &SharedVenue, raft: &RaftNode<SharedVenue>) -> bool {
+    match has_running_origin(surveys, venue) {
+        true => timeout(PLACEMENT_TIMEOUT, raft.wait_for_archive()).await.is_ok(),
+        false => timeout(PLACEMENT_TIMEOUT, raft.wait_for_confirmation()).await.is_ok(),
+    }
+}
+
+fn has_running_origin(surveys: &Surveys, venue: &SharedVenue) -> bool {
+    venue.read_state().get_origin_health().iter().any(|origin| origin.is_alive)
+        || surveys.origins.lock().list_samples().next().is_some()
 }

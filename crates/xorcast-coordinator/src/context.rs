@@ -28,6 +28,7 @@ use crate::origin_tokens::OriginTokens;
 use crate::peer_link::PeerLink;
 use crate::peers::Peers;
 use crate::phone_table::PhoneTable;
+use crate::restore::LateArchives;
 use crate::surveys::Surveys;
 use crate::venue::SharedVenue;
 
@@ -52,6 +53,7 @@ pub struct Context {
     pub phones: PhoneTable,
     pub verified_tokens: TokenCache,
     pub origin_tokens: OriginTokens,
+    pub late_archives: LateArchives,
     pub input_lag: InputLag,
     /// See [`xorcast_control::CellController::set_running_period`].
     pub running_period: Mutex<Range<Timestamp>>,
@@ -86,7 +88,14 @@ impl Context {
         };
         let agreeing_origin_count =
             self.surveys.origins.lock().list_samples().filter(|(_, sample)| !sample.excludes_clock_offset(0.0)).count();
+        let is_restore_pending = self.raft.get_generation().restored_at.is_some_and(|restored_at| {
+            let state = self.venue.read_state();
+            !state.has_recorded_restore(restored_at) || state.get_unconfirmed_restore_time().is_some()
+        });
+        // This is read last, because a correction of the configuration precedes the confirmation.
+        let is_config_superseded = self.venue.read_state().get_config().revision > config.revision;
         NodeReport {
+            is_config_provisional: is_restore_pending || is_config_superseded || self.raft.get_generation().number == 0,
             command_level: xorcast_control::CommandLevel::SUPPORTED.into(),
             is_clock_confirmed,
             agreeing_origin_count,
@@ -115,7 +124,7 @@ impl Context {
             Output::Phone { phone, message: CoordinatorMessage::PlacementRecorded { sequence, .. } } => {
                 let context = self.clone();
                 tokio::spawn(async move {
-                    let is_unconfirmed = !confirm_placement(&context.raft).await;
+                    let is_unconfirmed = !confirm_placement(&context.surveys, &context.venue, &context.raft).await;
                     context.send_to_phone(phone, &CoordinatorMessage::PlacementRecorded { sequence, is_unconfirmed });
                 });
             }

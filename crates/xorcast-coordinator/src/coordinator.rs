@@ -160,6 +160,7 @@ impl Coordinator {
             monitor: Default::default(),
             surveys: Default::default(),
             origin_tokens: Default::default(),
+            late_archives: Default::default(),
             started_at: get_timestamp(),
             peers,
             configs,

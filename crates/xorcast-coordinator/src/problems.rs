@@ -54,6 +54,12 @@ pub fn list_server_problems(context: &Context) -> Vec<Problem> {
     if context.venue.read_state().get_unconfirmed_restore_time().is_some() {
         problems.push(describe_unconfirmed_restore());
     }
+    if config.trust.origin_key.get_previous_key().is_some() && config.trust.token_key.get_previous_key().is_none() {
+        problems.push(Problem {
+            summary: "The origins' retired key is still trusted, because a restored clip has its signature".to_owned(),
+            remedy: "Run `xorcast config pull` and `xorcast keys retire`".to_owned(),
+        });
+    }
     let config_age = get_timestamp() - *context.configs.adopted_at.lock();
     problems.extend(list_survey_problems(own_index, survey, &config, config_age, *context.health.clock_state.borrow()));
     problems

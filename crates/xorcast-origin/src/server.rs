@@ -92,6 +92,7 @@ impl OriginServer {
         let store = Store::open(&data_directory, config.venue.geometry)?;
         let open_log = |path: PathBuf| EgressLog::open(&path).map_err(|cause| StartError::EgressLog { path, cause });
         let egress_log = egress_log.map(open_log).transpose()?;
+        let http_address = addresses.http_address.clone();
         let fetch_listener = addresses.fetch_address.listen()?;
         let acceptor = Acceptor::for_listener(&config, &secrets.tls, PhoneListener::Fetch(origin_index))?;
         let http_listener = HttpsListener::new(addresses.http_address.listen()?, &secrets.tls)?;
@@ -107,7 +108,7 @@ impl OriginServer {
         let access = Arc::new(AccessControl::new(config.clone(), &data_directory));
         let latest_config = watch::Sender::new(config.clone());
         let archive = Arc::new(ArchiveHost::open(&data_directory));
-        let replicas = ArchiveTransport::to_replicas(latest_config.subscribe(), &secrets.token)?;
+        let replicas = ArchiveTransport::to_replicas(latest_config.subscribe(), &secrets.token, http_address)?;
         tasks.spawn(archive.clone().follow_log(origin_index as u8, replicas));
         tasks.spawn(archive.clone().check_files());
         let pacer_config =

@@ -1,4 +1,4 @@
-//! Backups, and the restore from a backup or an archive.
+//! Backups, and the restore from a backup, an archive or a replica's directory.
 //!
 //! A backup is a Raft snapshot that names its generation. A restore replays its source, and writes the result into one
 //! replica's directory with a new generation. That begins once all other replicas answer with empty directories.
@@ -8,15 +8,16 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use xorcast_archive::{ArchiveStatus, ArchivedLog, Generation, LogPosition};
+use openraft::RaftLogReader;
+use xorcast_archive::{ArchiveStatus, ArchivedLog, DATABASE_FILE, Generation, LogPosition};
 use xorcast_proto::Timestamp;
-use xorcast_proto::wire::decode_message;
+use xorcast_proto::wire::{decode_message, encode_message};
 
 use crate::node::RaftNode;
 use crate::runtime::{generate_random_u64, run_blocking};
 use crate::storage::{
     ClusterIdentity, Directory, LogStore, SnapshotData, StateMachine, decode_snapshot, encode_snapshot,
-    is_directory_unused, write_pending_backup,
+    is_directory_unused, read_snapshot_bytes, write_pending_backup,
 };
 use crate::term_history::TermHistory;
 use crate::types::{Application, Entry, LogId, Snapshot, to_log_id, to_position};
@@ -99,6 +100,25 @@ impl<A: Application> ReplayedLog<A> {
         Self::new(DecodedLog::new(Some(backup), &[])?, application).await
     }
 
+    /// Replays the whole log of a stopped replica, whose last entries can be committed without its knowledge.
+    /// Opening a log writes to it, so this reads a temporary copy.
+    pub async fn from_replica(directory: &Path, identity: ClusterIdentity, application: A) -> io::Result<Self> {
+        let copy = tempfile::tempdir()?;
+        std::fs::copy(directory.join(DATABASE_FILE), copy.path().join(DATABASE_FILE))?;
+        let mut log_store = LogStore::open(copy.path(), identity)?;
+        let entries = log_store.try_get_log_entries(..).await?;
+        let entries = Vec::from_iter(entries.iter().map(|entry| (entry.log_id.index, encode_message(entry).into())));
+        let snapshot = read_snapshot_bytes(&Directory(directory.to_owned()))?.map(|(_, bytes)| bytes);
+        let last_log_id = log_store.get_state().last_log_id;
+        let generation = log_store.get_lineage().generation.filter(|_| last_log_id.is_some());
+        let generation = generation.ok_or_else(|| io::Error::other("its log is empty"))?;
+        let log = DecodedLog { generation: Some(generation), ..DecodedLog::new(snapshot, &entries)? };
+        if Some(log.last_log_id) < last_log_id {
+            return Err(io::Error::other(format!("its snapshot is outdated, and ends at {}", log.last_log_id)));
+        }
+        Self::new(log, application).await
+    }
+
     async fn new(log: DecodedLog, application: A) -> io::Result<Self> {
         let (application, generation, last_log_id) = (Arc::new(application), log.generation.clone(), log.last_log_id);
         let mut machine = StateMachine::new(application.clone(), None, Arc::default());
@@ -113,6 +133,12 @@ impl<A: Application> ReplayedLog<A> {
     /// A backup of format version 4 or earlier has none.
     pub fn get_generation(&self) -> Option<&Generation> {
         self.generation.as_ref()
+    }
+
+    /// Returns the status of an archive with this log, unless it has no generation.
+    pub fn get_status(&self) -> Option<ArchiveStatus> {
+        let generation = self.generation.clone()?;
+        Some(ArchiveStatus { generation, position: Some(self.get_position()), ..ArchiveStatus::default() })
     }
 
     /// Returns whether `other` is empty, is a prefix of this log, or is of a generation that this one has replaced.

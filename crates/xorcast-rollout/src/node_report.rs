@@ -19,6 +19,10 @@ pub struct NodeReport {
     pub needs_restart: bool,
     /// The latest configuration that the server knows, in TOML.
     pub latest_config: String,
+    /// The server is a replica without a generation, with an unconfirmed restore, or with a later committed revision.
+    /// A restore can have used an outdated file, which an origin's archive corrects.
+    #[serde(default)]
+    pub is_config_provisional: bool,
     pub timestamp: Timestamp,
     /// The system clock minus `timestamp`.
     pub system_clock_offset_s: f64,
@@ -76,6 +80,7 @@ impl NodeReport {
             config_revision,
             needs_restart: false,
             latest_config: latest_config.to_toml(),
+            is_config_provisional: false,
             timestamp: now,
             system_clock_offset_s: 0.0,
             is_clock_confirmed: false,

@@ -55,7 +55,8 @@ impl Server<'_> {
             let mut shutdown = std::pin::pin!(wait_for_shutdown_signal());
             let survey = self.fetch_first_survey(&config).await?;
             let mut clock_step_s = self.find_clock_step(&survey).unwrap_or(0.0);
-            if let Some(next) = survey.find_later_config(&config) {
+            if let Some(next) = survey.find_later_config(&config).filter(|next| self.can_follow(&config, next, &survey))
+            {
                 self.adopt_config(&config, &next).await?;
                 config = next;
             }
@@ -82,6 +83,15 @@ impl Server<'_> {
 
     fn needs_restart(&self, running: &ClusterConfig, next: &ClusterConfig) -> bool {
         running.needs_restart(next) || (self.role == ServerRole::Radio && next.radios != running.radios)
+    }
+
+    /// A move ends the process, so it waits while only provisional reports of the `replicas` have its revision.
+    fn can_follow(&self, running: &ClusterConfig, next: &ClusterConfig, replicas: &Survey) -> bool {
+        let samples = replicas.list_samples().filter(|(_, sample)| sample.config.revision == next.revision);
+        let provisional_flags = Vec::from_iter(samples.map(|(_, sample)| sample.report.is_config_provisional));
+        running.check_server_addresses(next, self.role, self.index).is_ok()
+            || provisional_flags.is_empty()
+            || provisional_flags.contains(&false)
     }
 
     /// An origin interprets the replicas' timestamps, so it takes their time if its own differs.
@@ -118,7 +128,8 @@ impl Server<'_> {
         loop {
             _ = origins.surveys.changed().await;
             let Some(next) = origins.surveys.borrow().find_later_config(config) else { continue };
-            if !sampler.fetch_survey().await.replicas.has_ready_server() {
+            let replicas = sampler.fetch_survey().await.replicas;
+            if !replicas.has_ready_server() && self.can_follow(config, &next, &replicas) {
                 return Ok(next);
             }
         }
@@ -164,7 +175,7 @@ impl Server<'_> {
             if self.role != ServerRole::Radio {
                 survey.check_agreement(config)?;
             }
-            if let Some(next) = survey.find_later_config(config) {
+            if let Some(next) = survey.find_later_config(config).filter(|next| self.can_follow(config, next, &survey)) {
                 return Ok(Change::Config(next));
             } else if let Some(step_s) = self.find_clock_step(&survey) {
                 return Ok(Change::Clock { step_s });

@@ -40,6 +40,7 @@ impl VenueState {
         let requests = Vec::from_iter(
             self.open_requests.extract_if(.., |_, request| request.get_last_deadline() < deadline_before),
         );
+        let has_unowned_request = requests.iter().any(|(id, _)| !self.has_phone_record(id.phone));
         for (id, request) in requests {
             let Some((content, encoding_hash)) = self.identify_file(request.content) else { continue };
             self.expired_requests.insert(id, ExpiredRequest { content, encoding_hash, deadline: request.deadline });
@@ -50,6 +51,9 @@ impl VenueState {
         drop_oldest_requests(&mut self.expired_requests, .., MAX_EXPIRED_REQUEST_COUNT);
         self.remove_outdated_reservations(deadline_before);
         self.channel_ledger.remove_outdated_claims(deadline_before, Timestamp(u64::MAX));
+        if has_unowned_request && self.command_level >= crate::CommandLevel::VERSION_0_6 {
+            self.remove_unowned_requests();
+        }
     }
 
     fn identify_file(&self, content: ContentId) -> Option<(ContentId, Hash)> {

@@ -23,6 +23,11 @@ pub(super) struct IssuedTokens {
 }
 
 impl IssuedTokens {
+    /// Lists the IDs of the recent requests that `other` lacks.
+    pub(super) fn list_missing_from<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = u64> {
+        self.token_ids.iter().copied().filter(|token_id| !other.issue_times.contains_key(token_id))
+    }
+
     /// Returns the time of the request's first attempt.
     pub(super) fn record_request(&mut self, token_id: u64, now: Timestamp) -> Timestamp {
         if let Some(&issued_at) = self.issue_times.get(&token_id) {

@@ -139,6 +139,11 @@ impl VenueState {
         revocation
     }
 
+    /// Lists each staff token with the public key that verifies it.
+    pub(super) fn list_token_records(&self) -> impl Iterator<Item = &(StaffToken, [u8; 32])> {
+        self.operations.staff_tokens.values()
+    }
+
     pub(super) fn list_staff_tokens(&self) -> impl Iterator<Item = &StaffToken> {
         self.operations.staff_tokens.values().map(|(token, _)| token)
     }

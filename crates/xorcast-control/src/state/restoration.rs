@@ -43,6 +43,9 @@ pub(super) struct Restoration {
     pub(super) history_started_at: Timestamp,
     /// Identifies each restore that has been recorded.
     pub(super) restore_ids: BTreeSet<Timestamp>,
+    /// The latest revision of the configuration that the last restore has read. Release 0.5.0 did not record it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) config_revision: Option<u64>,
 }
 
 impl VenueState {
@@ -52,6 +55,15 @@ impl VenueState {
 
     pub fn has_recorded_restore(&self, restored_at: Timestamp) -> bool {
         self.restoration.restore_ids.contains(&restored_at)
+    }
+
+    /// Returns the latest revision of the configuration that the last restore has read.
+    pub fn get_restored_config_revision(&self) -> Option<u64> {
+        self.restoration.config_revision
+    }
+
+    pub fn set_restored_config_revision(&mut self, revision: u64) {
+        self.restoration.config_revision = Some(revision);
     }
 
     /// Returns whether a restore or a start without all replicas can ever have lost a write.

@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use xorcast_proto::{PhoneId, Timestamp};
+use xorcast_proto::{PhoneId, RequestId, Timestamp};
 
 use super::VenueState;
+use crate::{Command, CommandLevel};
 
 /// Covers the break between two seasons. A phone that returns later only reports its cache again.
 const PHONE_RETENTION_DAYS: u32 = 180;
@@ -78,6 +79,24 @@ impl VenueState {
         self.remove_phones(&[phone].into());
     }
 
+    /// Returns the commands that remove the records of the phones for which `is_erased` holds. They revoke no token,
+    /// because the fan can have returned with a new one, and the erasure's own revocations cover the others.
+    pub fn list_erasure_commands(&self, is_erased: impl Fn(PhoneId) -> bool) -> Vec<Command> {
+        let phones = BTreeSet::from_iter(self.phones.entries.keys().chain(self.retention.records.keys()).copied());
+        let mut commands = Vec::new();
+        let mut markers = Vec::new();
+        for phone in phones.into_iter().filter(|&phone| is_erased(phone)) {
+            match self.get_record_id(phone) {
+                Some(record_id) => markers.push(record_id ^ ERASURE_MASK),
+                None => commands.push(Command::ErasePhone(phone)),
+            }
+        }
+        if !markers.is_empty() {
+            commands.push(Command::AddRevocations(markers));
+        }
+        commands
+    }
+
     /// Adds the revocations that the log has lost, and repeats the erasures among them.
     pub(super) fn add_revocations(&mut self, ids: &[u64]) {
         let mut new_ids = BTreeSet::from_iter(ids.iter().copied().filter(|&id| self.revoked_token_ids.insert(id)));
@@ -89,16 +108,25 @@ impl VenueState {
         self.remove_phones(&erased_phones);
     }
 
-    /// An open request of such a phone ends with its deadline, and the next day removes what it leaves.
+    /// Removes what the ended requests of phones without a record have left. An open request ends with its deadline.
+    pub(super) fn remove_unowned_requests(&mut self) {
+        let has_record =
+            |phone| self.phones.entries.contains_key(&phone) || self.retention.records.contains_key(&phone);
+        self.expired_requests.retain(|id, _| has_record(id.phone));
+        if self.command_level >= CommandLevel::VERSION_0_6 {
+            let is_kept = |id: &RequestId| has_record(id.phone) || self.open_requests.contains_key(id);
+            self.reservations.retain(|id, _| is_kept(id));
+            self.channel_ledger.retain_claims(is_kept);
+        }
+    }
+
     fn remove_phones(&mut self, phones: &BTreeSet<PhoneId>) {
         for &phone in phones {
             self.phones.remove_phone(phone);
             self.attendance.remove_phone(phone);
             self.retention.records.remove(&phone);
         }
-        let has_record =
-            |phone| self.phones.entries.contains_key(&phone) || self.retention.records.contains_key(&phone);
-        self.expired_requests.retain(|id, _| has_record(id.phone));
+        self.remove_unowned_requests();
         if !phones.is_empty() {
             // Planners then read all of their phones' records again.
             self.changed_phones.clear();

@@ -1,8 +1,8 @@
 //! The identifiers that a state skips after it can have lost writes, and the list of those writes.
 
-use xorcast_api::{ClipDetails, ClipUpdate, Poster};
+use xorcast_api::{ClipDetails, ClipUpdate, Poster, StaffToken, TokenScope, get_phone_group_id};
 use xorcast_control::{Command, VenueState};
-use xorcast_proto::{MediaType, Timestamp};
+use xorcast_proto::{CellId, MediaType, PhoneId, Timestamp};
 
 use crate::venue::create_publication;
 
@@ -146,4 +146,143 @@ fn lost_writes_of_a_diverged_history_omit_the_kept_takedowns_and_publications() 
     apply_write(&mut kept, Command::Publish(vec![create_publication("offside", 3, None)]));
     take_down_clip(&mut kept, "offside");
     assert_eq!(kept.describe_lost_writes(&discarded), [r#"the takedown of clip "save""#]);
+}
+
+/// journal/bugs/conflict-restore-omits-replacement.md. Both histories assign the same content ID and version number.
+#[test]
+fn lost_writes_of_a_diverged_history_include_another_file_under_the_same_identifiers() {
+    let mut kept = VenueState::default();
+    apply_write(&mut kept, Command::Publish(vec![create_publication("goal", 0, None)]));
+    let mut discarded = kept.clone();
+    apply_write(&mut kept, Command::Publish(vec![create_publication("goal", 1, None)]));
+    apply_write(&mut discarded, Command::Publish(vec![create_publication("goal", 2, None)]));
+    assert_eq!(kept.describe_lost_writes(&discarded), [r#"the new file of clip "goal""#]);
+
+    take_down_clip(&mut kept, "goal");
+    assert_eq!(kept.describe_lost_writes(&discarded), [r#"version 2 of clip "goal", which is restored as taken down"#]);
+}
+
+#[test]
+fn lost_writes_include_a_phone_token_and_an_enrolment_with_the_same_sequence() {
+    let enrol_phone = |state: &mut VenueState, quota_bytes| {
+        state.apply(&Command::Enrol {
+            phone: PhoneId(1),
+            ticket_cell: CellId(0),
+            quota_bytes,
+            options: Default::default(),
+        });
+    };
+    let mut backup = VenueState::default();
+    enrol_phone(&mut backup, 1);
+    let mut later = backup.clone();
+    enrol_phone(&mut later, 2);
+    later.apply(&Command::RecordTokenRequest { token_id: 7, now: get_time(0) });
+    let expected = [
+        "the placement records of 1 phones, until those report again",
+        "the record of 1 phone tokens, which stay valid",
+    ];
+    assert_eq!(backup.describe_lost_writes(&later), expected);
+}
+
+fn record_token(state: &mut VenueState, token_id: u64, issuer_token_id: u64, scope: TokenScope) {
+    let token = StaffToken { token_id, scope, issuer_token_id, issued_at_unix_s: 0, expires_at_unix_s: u64::MAX };
+    state.apply(&Command::RecordToken { token, signer: [0; 32] });
+}
+
+/// Returns the restored state, which has token 1, and the lost one, in which 1 has issued 2 and 4, and they 3 and 5.
+fn lose_tokens() -> (VenueState, VenueState) {
+    let mut backup = VenueState::default();
+    record_token(&mut backup, 1, 0, TokenScope::Operator);
+    let mut lost_state = backup.clone();
+    for (token_id, issuer_id) in [(2, 1), (3, 2), (4, 1), (5, 4)] {
+        record_token(&mut lost_state, token_id, issuer_id, TokenScope::Operator);
+    }
+    (restore_state(&backup, 1), lost_state)
+}
+
+fn revoke_token(state: &mut VenueState, token_id: u64, kept_token_ids: &[u64], keeps_phone_tokens: bool) {
+    state.apply(&Command::RevokeToken { token_id, kept_token_ids: kept_token_ids.to_vec(), keeps_phone_tokens });
+}
+
+/// Commits one command at a time, as a leader does that crashes after each.
+fn correct_tokens(state: &mut VenueState, lost_state: &VenueState) {
+    while let Some(command) = state.list_token_corrections(lost_state).first() {
+        assert_eq!(state.apply(command), xorcast_control::Response::Done);
+    }
+}
+
+fn list_revoked_tokens(state: &VenueState) -> Vec<u64> {
+    (1..=6).filter(|id| state.get_revoked_token_ids().contains(id)).collect()
+}
+
+/// journal/bugs/restore-without-origins-revives-credentials.md
+#[test]
+fn revocation_before_the_return_of_an_origin_covers_its_tokens_except_the_callers() {
+    for keeps_phone_tokens in [false, true] {
+        let (mut state, lost_state) = lose_tokens();
+        record_token(&mut state, 4, 4, TokenScope::Operator);
+        revoke_token(&mut state, 1, &[4], keeps_phone_tokens);
+        correct_tokens(&mut state, &lost_state);
+        assert_eq!(list_revoked_tokens(&state), [1, 2, 3]);
+        assert_eq!(state.get_revoked_token_ids().contains(&get_phone_group_id(3)), !keeps_phone_tokens);
+    }
+}
+
+#[test]
+fn token_that_a_lost_revocation_has_kept_stays_valid_and_is_listed() {
+    for has_returned_revocations in [false, true] {
+        let (mut state, mut lost_state) = lose_tokens();
+        revoke_token(&mut lost_state, 1, &[4], false);
+        if has_returned_revocations {
+            state.apply(&Command::AddRevocations(lost_state.get_revoked_token_ids().iter().copied().collect()));
+        }
+        correct_tokens(&mut state, &lost_state);
+        assert_eq!(list_revoked_tokens(&state), [1, 2, 3]);
+        assert!(state.has_staff_token(4) && state.has_staff_token(5));
+    }
+}
+
+#[test]
+fn late_revocation_covers_a_token_that_a_lost_one_has_issued_since_the_restore() {
+    let (mut state, lost_state) = lose_tokens();
+    record_token(&mut state, 6, 2, TokenScope::Operator);
+    revoke_token(&mut state, 1, &[], false);
+    correct_tokens(&mut state, &lost_state);
+    assert_eq!(list_revoked_tokens(&state), [1, 2, 3, 4, 5, 6]);
+}
+
+#[test]
+fn lost_revocation_covers_a_token_that_only_the_kept_history_has() {
+    for has_returned_revocations in [false, true] {
+        let (mut state, mut lost_state) = lose_tokens();
+        record_token(&mut state, 6, 1, TokenScope::Editor);
+        revoke_token(&mut lost_state, 1, &[], false);
+        if has_returned_revocations {
+            state.apply(&Command::AddRevocations(lost_state.get_revoked_token_ids().iter().copied().collect()));
+        }
+        correct_tokens(&mut state, &lost_state);
+        assert_eq!(list_revoked_tokens(&state), [1, 2, 3, 4, 5, 6]);
+    }
+}
+
+#[test]
+fn late_revocation_keeps_the_token_of_the_returning_origin() {
+    let (mut state, mut lost_state) = lose_tokens();
+    record_token(&mut lost_state, 6, 2, TokenScope::Origin);
+    revoke_token(&mut state, 1, &[], false);
+    correct_tokens(&mut state, &lost_state);
+    assert_eq!(list_revoked_tokens(&state), [1, 2, 3, 4, 5]);
+    assert!(state.has_staff_token(6));
+}
+
+#[test]
+fn revocation_after_the_return_of_an_origin_has_the_effect_that_it_has_without_a_restore() {
+    for (token_id, caller_id) in (1..=6).flat_map(|token_id| (0..=6).map(move |caller_id| (token_id, caller_id))) {
+        let (mut state, lost_state) = lose_tokens();
+        let mut expected = lost_state.clone();
+        [&mut state, &mut expected].into_iter().for_each(|state| record_token(state, 6, 3, TokenScope::Operator));
+        correct_tokens(&mut state, &lost_state);
+        [&mut state, &mut expected].into_iter().for_each(|state| revoke_token(state, token_id, &[caller_id], false));
+        assert_eq!(state.get_revoked_token_ids(), expected.get_revoked_token_ids(), "{token_id}, {caller_id}");
+    }
 }

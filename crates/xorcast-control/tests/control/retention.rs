@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
-use xorcast_control::{Command, VenueState, encode_stored};
-use xorcast_proto::{CellId, PhoneId, Timestamp};
+use xorcast_admission::{ChannelClaim, ChannelReport, Reservation, ReservationState};
+use xorcast_control::{Command, CommandLevel, VenueState, encode_stored};
+use xorcast_proto::{CellId, ChannelId, ContentId, PhoneId, RequestId, RequestSerial, Timestamp};
+
+use crate::venue::create_publication;
 
 const FAN: PhoneId = PhoneId(0x1122_3344_5566_7788);
 const OTHER_FAN: PhoneId = PhoneId(2);
@@ -49,4 +52,34 @@ fn record_expires_after_180_days_of_absence_and_not_by_a_step_of_the_clock() {
         (0..2).for_each(|_| _ = state.apply(&Command::BeginDay { now }));
     }
     assert!(!has_fan_id(&state) && state.count_enrolled_phones() == 1);
+}
+
+/// journal/bugs/erased-phone-stays-in-reservations.md
+#[test]
+fn erasure_before_or_after_the_expiry_of_a_request_leaves_no_id() {
+    for is_erased_first in [false, true] {
+        let mut state = VenueState::default();
+        state.apply(&Command::RaiseCommandLevel(CommandLevel::VERSION_0_6));
+        state.apply(&Command::Publish(vec![create_publication("goal", 0, None)]));
+        connect_phone(&mut state, FAN, 10);
+        let request = RequestId { phone: FAN, serial: RequestSerial(1) };
+        let now = Timestamp(1_000_000);
+        state.apply(&Command::ReopenRequests { now, requests: vec![(request, ContentId(0))] });
+        let reservation = Reservation { cell: CellId(0), heard_at: now, state: ReservationState::Active };
+        state.apply(&Command::RecordReservations(vec![(request, reservation)]));
+        let steps = vec![(now + Duration::from_secs(20), 1000)];
+        let claims = vec![(request, ChannelClaim { channel: ChannelId(1), measured_at: now, steps })];
+        state.apply(&Command::RecordChannels(ChannelReport { claims, ..Default::default() }));
+        assert!(state.has_open_request(FAN) && state.get_reservation(request).is_some());
+
+        let mut commands =
+            [Command::ExpireRequests { deadline_before: Timestamp(now.0 + 1) }, Command::ErasePhone(FAN)];
+        if is_erased_first {
+            commands.reverse();
+        }
+        state.apply(&commands[0]);
+        assert!(has_fan_id(&state));
+        state.apply(&commands[1]);
+        assert!(!has_fan_id(&state), "is_erased_first: {is_erased_first}");
+    }
 }

@@ -9,8 +9,9 @@ use xorcast_control::Command;
 use xorcast_proto::PhoneId;
 
 use super::committer::Committer;
-use super::handler::{ContextState, JsonResult};
+use super::handler::{ContextState, JsonResult, wait_for_commit};
 use crate::attendance::wait_for_attendance;
+use crate::restore::build_tag_command;
 
 /// A revoked phone's connections close within 1 s. Until then, it can enrol again.
 const DISCONNECTION_DELAY: Duration = Duration::from_millis(1500);
@@ -28,6 +29,7 @@ pub async fn erase_phone(
         // The first attempt can have ended before its second commit. A record with a valid token is a later one.
         true => context.venue.read_state().has_record_without_token(phone),
     };
+    wait_for_commit(context.proposer.commit_command(&build_tag_command(&context.secrets, phone))).await?;
     committer.commit_command(Command::ErasePhone(phone)).await?;
     committer.begin_next_write();
     if committer.is_repeated() {

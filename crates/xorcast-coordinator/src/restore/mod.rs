@@ -1,11 +1,13 @@
-//! Restores the replicated state by replaying one log: the longest archive, or a backup (journal/restore-by-replay.md).
+//! Restores the replicated state by replaying one log: the longest of the origins and replicas, or a backup (journal/restore-by-replay.md).
 //!
-//! Nothing of another log is merged into it. Only the latest configuration and all revocations are kept regardless,
-//! because the servers run the former, and no write reverses the latter.
+//! Nothing of another log is merged into it. Only the latest configuration, the revocations and the erasures are kept
+//! regardless, because the servers run the first, and no write reverses the others.
 
+mod erasure_tags;
+mod late_archives;
+mod selection;
 mod sources;
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -14,9 +16,12 @@ use xorcast_cluster::CoordinatorSecrets;
 use xorcast_config::ClusterConfig;
 use xorcast_control::{Command, StoredConfig, VenueState};
 use xorcast_net::get_timestamp;
-use xorcast_raft::{Application, ClusterIdentity, ReplayedLog, is_directory_unused, select_longest_archive};
+use xorcast_raft::{Application, ClusterIdentity, ReplayedLog, is_directory_unused};
 
-use self::sources::{ReplayedArchive, Sources, parse_stored_config, read_sources};
+pub(crate) use self::erasure_tags::{build_tag_command, list_lost_erasures};
+pub(crate) use self::late_archives::{LateArchives, admit_pull};
+use self::selection::{list_losses, select_source};
+use self::sources::{Logs, Sources, parse_stored_config, read_sources};
 use crate::state_checks::check_manifests;
 use crate::venue::SharedVenue;
 
@@ -26,8 +31,10 @@ pub struct RestoreOptions {
     pub secrets: CoordinatorSecrets,
     /// Is restored instead of the longest archive.
     pub backup: Option<Vec<u8>>,
-    /// By origin index, the files that are read instead of asking those origins.
-    pub archive_paths: BTreeMap<usize, PathBuf>,
+    /// The files that are read besides the running origins, each with the index of its origin.
+    pub archive_paths: Vec<(usize, PathBuf)>,
+    /// The data directories of stopped replicas, which can have writes that no archive has.
+    pub replica_directories: Vec<PathBuf>,
     /// Resolves a conflict: only an archive that includes this origin's is restored.
     pub preferred_origin: Option<usize>,
 }
@@ -53,88 +60,66 @@ impl RestorePlan {
             let log = backup.insert(ReplayedLog::from_backup(bytes.into(), SharedVenue::default()).await?);
             known_configs.extend(parse_stored_config(log)?);
         }
-        let Sources { mut config, known_configs, archives, bypassed_archives, is_cluster_running } =
+        let Sources { mut config, known_configs, logs, is_cluster_running } =
             read_sources(&options, known_configs).await?;
         options.secrets.check_keys(&config).map_err(io::Error::other)?;
         if let Some(backup) = &backup {
             check_state(&backup.application.read_state(), &config).map_err(io::Error::other)?;
         }
+        options.preferred_origin.map_or(Ok(()), |index| check_preferred_origin(index, &config, &logs))?;
 
-        if let Some(index) = options.preferred_origin.filter(|&index| index >= archives.len()) {
+        let Logs { mut sources, unread_archives } = logs;
+        let mut summary = Vec::from_iter(sources.iter().map(|source| {
+            let log_index = source.log.get_position().index;
+            format!("The {} has {} up to log index {log_index}.", source.format_name(), source.status.generation)
+        }));
+        let mut losses = Vec::from_iter(unread_archives.iter().map(|(index, error)| {
+            format!("any write that only origin {index} has archived; cannot read its archive: {error}")
+        }));
+        let statuses = Vec::from_iter(sources.iter().map(|source| source.status.clone()));
+        let selected_index = select_source(backup.as_ref(), &sources, options.preferred_origin);
+        let Some(selected_log) = selected_index.map(|index| &sources[index].log).or(backup.as_ref()) else {
+            let losses = losses.join(", and ");
             return Err(io::Error::other(format!(
-                "the preferred origin is {index}; expected 0 to {}",
-                archives.len() - 1
+                "no archive is readable, so name a backup. Without one, you lose {losses}"
             )));
+        };
+        losses.extend(list_losses(selected_log, &config, &sources)?);
+        if options.preferred_origin.is_some() && options.replica_directories.is_empty() {
+            losses.push("any write that only the replicas have; name their data directories with --replica".to_owned());
         }
-
-        let (mut summary, mut losses, mut readable) = (Vec::new(), Vec::new(), Vec::new());
-        for (index, archive) in archives.into_iter().enumerate() {
-            match archive {
-                Ok(archive) => {
-                    let (generation, log_index) = (&archive.status.generation, archive.log.get_position().index);
-                    summary
-                        .push(format!("The archive of origin {index} has {generation} up to log index {log_index}."));
-                    readable.push((index, archive));
-                }
-                Err(error) if options.preferred_origin == Some(index) => {
-                    return Err(io::Error::other(format!("cannot read the archive of origin {index}: {error}")));
-                }
-                Err(error) => losses
-                    .push(format!("any write that only origin {index} has archived; cannot read its archive: {error}")),
-            }
-        }
-        let mut statuses = Vec::from_iter(readable.iter().map(|(_, archive)| archive.status.clone()));
-        let mut revoked_token_ids = BTreeSet::new();
-        for (_, archive) in &readable {
-            revoked_token_ids.extend(archive.log.application.read_state().get_revoked_token_ids());
-        }
-        let (source, log) = select_log(backup, &mut readable, &options).ok_or_else(|| {
-            io::Error::other(format!(
-                "no archive is readable, so name a backup. Without one, you lose {}",
-                losses.join(", and ")
-            ))
-        })?;
+        let (name, log) = match selected_index.map(|index| sources.remove(index)) {
+            Some(source) => (source.format_name(), source.log),
+            None => ("backup".to_owned(), backup.take().expect("the backup has been selected")),
+        };
         {
             let state = log.application.read_state();
             check_state(&state, &config).map_err(io::Error::other)?;
             let (clip_count, phone_count) = (state.count_clips(), state.count_enrolled_phones());
             summary.push(format!(
-                "Restoring {source}: {clip_count} clips, {phone_count} enrolled phones, phase {}.",
+                "Restoring the {name}: {clip_count} clips, {phone_count} enrolled phones, phase {}.",
                 state.get_phase().as_str()
             ));
         }
-        // A write that several archives have is attributed to a named one.
-        readable.sort_by_key(|(index, _)| !options.archive_paths.contains_key(index));
-        let mut listed_writes = BTreeSet::new();
-        for (index, archive) in &readable {
-            if is_discarded(&log, archive, options.archive_paths.contains_key(index)) {
-                let (state, later) = (log.application.read_state(), archive.log.application.read_state());
-                revoked_token_ids.extend(state.list_lost_tokens(&later).map(|token| token.token_id));
-                let writes =
-                    state.describe_lost_writes(&later).into_iter().filter(|write| listed_writes.insert(write.clone()));
-                losses.extend(writes.map(|write| format!("{write} (origin {index})")));
-            }
-        }
-        for (index, status) in bypassed_archives {
-            if !log.includes_archive(&status) {
-                losses.push(format!("any later write in {}, which origin {index} archives now", status.generation));
-            }
-            statuses.push(status);
-        }
-        if check_edits(&config, &known_configs)? || !losses.is_empty() {
+
+        // This converts the state of an earlier format.
+        log.application.apply_commands(&[]);
+        let read_revision = config.revision;
+        if can_have_edits(&config, &known_configs)? || !losses.is_empty() {
             // Phones and absent servers can run a revision that the restore loses, and follow only a later one.
             config.revision = (config.revision + 1).max(get_timestamp().0 / 1_000_000);
         }
-        let mut commands = vec![Command::AddRevocations(revoked_token_ids.into_iter().collect())];
-        if config.revision > log.application.read_state().get_config().revision {
-            let config = StoredConfig { revision: config.revision, text: config.to_toml() };
-            commands.push(Command::SetConfig { config, needs_allocation: true });
-        }
-        // This also converts the state of an earlier format.
-        log.application.apply_commands(&commands);
-        for (_, archive) in &readable {
-            log.application.update_state(|state| state.skip_identifiers_of(&archive.log.application.read_state()));
-        }
+        log.application.update_state(|state| {
+            for other in sources.iter().map(|source| &source.log).chain(&backup) {
+                keep_final_writes(state, &other.application.read_state(), &options.secrets);
+                state.skip_identifiers_of(&other.application.read_state());
+            }
+            if config.revision > state.get_config().revision {
+                let config = StoredConfig { revision: config.revision, text: config.to_toml() };
+                state.apply(&Command::SetConfig { config, needs_allocation: true });
+            }
+            state.set_restored_config_revision(read_revision);
+        });
         Ok(Self { summary, losses, config, is_cluster_running, log, statuses })
     }
 
@@ -155,52 +140,34 @@ impl RestorePlan {
     }
 }
 
-/// Returns the log to restore with its name, and removes it from `archives`.
-/// A backup that lacks only entries without an effect gives way to the archive, so that no origin keeps a discarded log.
-fn select_log(
-    backup: Option<ReplayedLog<SharedVenue>>,
-    archives: &mut Vec<(usize, ReplayedArchive)>,
-    options: &RestoreOptions,
-) -> Option<(String, ReplayedLog<SharedVenue>)> {
-    let preferred = archives.iter().find(|(index, _)| options.preferred_origin == Some(*index));
-    let (positions, statuses): (Vec<_>, Vec<_>) = (archives.iter().enumerate())
-        .filter(|(_, (_, archive))| {
-            preferred.is_none_or(|(_, preferred)| archive.log.includes_archive(&preferred.status))
-        })
-        .map(|(position, (_, archive))| (position, archive.status.clone()))
-        .unzip();
-    let longest = select_longest_archive(&statuses).map(|longest| positions[longest]).filter(|&longest| {
-        let (index, archive) = &archives[longest];
-        backup.as_ref().is_none_or(|backup| {
-            is_discarded(backup, archive, options.archive_paths.contains_key(index))
-                && backup
-                    .application
-                    .read_state()
-                    .describe_lost_writes(&archive.log.application.read_state())
-                    .is_empty()
-        })
-    });
-    match longest.map(|longest| archives.remove(longest)) {
-        Some((index, archive)) => Some((format!("the archive of origin {index}"), archive.log)),
-        None => Some(("the backup".to_owned(), backup?)),
+fn check_preferred_origin(index: usize, config: &ClusterConfig, logs: &Logs) -> io::Result<()> {
+    if logs.sources.iter().any(|source| source.origin_index == Some(index)) {
+        return Ok(());
+    }
+    Err(io::Error::other(match logs.unread_archives.iter().find(|&&(other_index, _)| other_index == index) {
+        Some((_, error)) => format!("cannot read the archive of origin {index}: {error}"),
+        None => format!("the preferred origin is {index}; expected 0 to {}", config.origins.len() - 1),
+    }))
+}
+
+/// Repeats the erasures and the revocations of `other` in `state`, and revokes the staff tokens whose issue is lost.
+fn keep_final_writes(state: &mut VenueState, other: &VenueState, secrets: &CoordinatorSecrets) {
+    let mut commands = list_lost_erasures(secrets, state, |id| other.get_revoked_token_ids().contains(id));
+    commands.extend(state.list_token_corrections(other));
+    commands.push(Command::AddRevocations(state.list_lost_tokens(other).map(|token| token.token_id).collect()));
+    for command in &commands {
+        state.apply(command);
     }
 }
 
-/// Returns whether `archive` has entries that `log` lacks. Those that an earlier restore has discarded count only if the
-/// operator has named the archive.
-fn is_discarded(log: &ReplayedLog<SharedVenue>, archive: &ReplayedArchive, is_named: bool) -> bool {
-    let ArchiveStatus { generation: other, .. } = &archive.status;
-    let is_abandoned = log.get_generation().is_some_and(|generation| {
-        generation.replaces(other) && !generation.has_replayed(other.id, archive.log.get_position())
-    });
-    !log.includes_archive(&archive.status) || (is_named && is_abandoned)
-}
-
-/// Returns whether `config` differs from what the cluster had under its revision. Fails if no change may do that.
-fn check_edits(config: &ClusterConfig, known_configs: &[ClusterConfig]) -> io::Result<bool> {
-    let Some(known) = known_configs.iter().find(|known| known.revision == config.revision && *known != config) else {
-        return Ok(false);
-    };
+/// Returns whether `config` can differ from what the cluster had under its revision. Fails if no change may do that.
+/// No log has revision 0, so only a running server can show that a file of that revision is unedited.
+fn can_have_edits(config: &ClusterConfig, known_configs: &[ClusterConfig]) -> io::Result<bool> {
+    let mut configs_of_revision = known_configs.iter().filter(|known| known.revision == config.revision).peekable();
+    if configs_of_revision.peek().is_none() {
+        return Ok(true);
+    }
+    let Some(known) = configs_of_revision.find(|known| *known != config) else { return Ok(false) };
     known.validate_successor(config).map_err(io::Error::other)?;
     match known.trust == config.trust {
         true => Ok(true),

@@ -1,22 +1,75 @@
-//! Finds the latest configuration, and reads and replays the archive of each of its origins.
+//! Finds the latest configuration, and reads and replays every log that is within reach.
 
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 
 use futures_util::future::join_all;
 use tokio::sync::watch;
 use xorcast_api::ArchiveTransport;
-use xorcast_archive::{ArchiveStatus, Transport, fetch_log, fetch_status, read_log_file};
+use xorcast_archive::{ArchiveStatus, ArchivedLog, Transport, fetch_log, list_abandoned_logs, read_log_file};
 use xorcast_cluster::ClusterSampler;
 use xorcast_config::ClusterConfig;
-use xorcast_raft::ReplayedLog;
+use xorcast_raft::{ClusterIdentity, ReplayedLog};
+use xorcast_rollout::Survey;
 
 use super::RestoreOptions;
 use crate::venue::SharedVenue;
 
-pub struct ReplayedArchive {
+#[derive(Clone, Copy, PartialEq)]
+pub enum SourceKind {
+    /// A file of `--archive` in which an origin keeps the entries that a restore has discarded.
+    DiscardedLog,
+    /// Any other file of `--archive`.
+    NamedArchive,
+    /// The archive of a running origin.
+    RunningArchive,
+    /// A directory of `--replica`.
+    Replica,
+}
+
+pub struct Source {
+    pub kind: SourceKind,
+    /// `None` for a replica.
+    pub origin_index: Option<usize>,
+    /// Such as "origin 1".
+    pub server_name: String,
     pub status: ArchiveStatus,
     pub log: ReplayedLog<SharedVenue>,
+}
+
+impl Source {
+    pub async fn replay_archive(kind: SourceKind, origin_index: usize, archive: ArchivedLog) -> io::Result<Self> {
+        archive.status.position.ok_or_else(|| io::Error::other("it is empty"))?;
+        let log = ReplayedLog::from_archive(&archive, SharedVenue::default()).await?;
+        let server_name = format!("origin {origin_index}");
+        Ok(Self { kind, origin_index: Some(origin_index), server_name, status: archive.status, log })
+    }
+
+    async fn replay_replica(directory: &Path, config: &ClusterConfig) -> io::Result<Self> {
+        let server_name = format!("the replica in {}", directory.display());
+        let log = ReplayedLog::from_replica(directory, ClusterIdentity::new(config), SharedVenue::default()).await;
+        let log = log.map_err(|error| io::Error::other(format!("cannot read {server_name}: {error}")))?;
+        let status = log.get_status().expect("a replica's log has a generation");
+        Ok(Self { kind: SourceKind::Replica, origin_index: None, server_name, status, log })
+    }
+
+    pub fn format_name(&self) -> String {
+        let noun = match self.kind {
+            SourceKind::DiscardedLog => "discarded log",
+            SourceKind::NamedArchive | SourceKind::RunningArchive => "archive",
+            SourceKind::Replica => "log",
+        };
+        format!("{noun} of {}", self.server_name)
+    }
+}
+
+#[derive(Default)]
+pub struct Logs {
+    /// The archives that the operator has named come first, and the replicas last.
+    pub sources: Vec<Source>,
+    /// The origins whose archives can have further writes, each with the reason for which it was not read.
+    pub unread_archives: Vec<(usize, io::Error)>,
 }
 
 pub struct Sources {
@@ -24,10 +77,7 @@ pub struct Sources {
     pub config: ClusterConfig,
     /// What the logs and the running servers have, of any revision.
     pub known_configs: Vec<ClusterConfig>,
-    /// Indexed by origin. An empty archive is an error too.
-    pub archives: Vec<io::Result<ReplayedArchive>>,
-    /// The archives of the running origins for which `archive_paths` has a file, which can be an abandoned log.
-    pub bypassed_archives: Vec<(usize, ArchiveStatus)>,
+    pub logs: Logs,
     /// Some replica is ready, so the archives can still grow.
     pub is_cluster_running: bool,
 }
@@ -50,19 +100,15 @@ pub async fn read_sources(options: &RestoreOptions, mut known_configs: Vec<Clust
         }
         let configs = watch::channel(Arc::new(config.clone())).1;
         let origins = ArchiveTransport::to_origins(configs, &options.secrets.token_key).map_err(io::Error::other)?;
-        let archives = read_archives(options, &origins).await?;
-        for archive in archives.iter().flatten() {
-            known_configs.extend(parse_stored_config(&archive.log)?);
+        let mut logs = read_archives(options, &origins, &survey.origins).await?;
+        for directory in &options.replica_directories {
+            logs.sources.push(Source::replay_replica(directory, &config).await?);
+        }
+        for source in &logs.sources {
+            known_configs.extend(parse_stored_config(&source.log)?);
         }
         if !adopt_later_config(&mut config, &known_configs) {
-            let is_cluster_running = survey.replicas.has_ready_server();
-            let mut bypassed_archives = Vec::new();
-            for (index, _) in
-                survey.origins.list_samples().filter(|(index, _)| options.archive_paths.contains_key(index))
-            {
-                bypassed_archives.push((index, fetch_status(&origins, index).await?));
-            }
-            return Ok(Sources { config, known_configs, archives, bypassed_archives, is_cluster_running });
+            return Ok(Sources { config, known_configs, logs, is_cluster_running: survey.replicas.has_ready_server() });
         }
     }
 }
@@ -73,23 +119,49 @@ fn adopt_later_config(config: &mut ClusterConfig, known_configs: &[ClusterConfig
 }
 
 /// Fails if one of `options.archive_paths` cannot be read, because that is a mistake and no lost origin.
-async fn read_archives(
-    options: &RestoreOptions,
-    origins: &ArchiveTransport,
-) -> io::Result<Vec<io::Result<ReplayedArchive>>> {
-    let read_archive = async |index| {
-        let log = match options.archive_paths.get(&index) {
-            Some(path) => Ok(read_log_file(path)?),
-            None => fetch_log(origins, index).await,
-        };
-        let replay = async {
-            let log = log?;
-            log.status.position.ok_or_else(|| io::Error::other("it is empty"))?;
-            let replayed = ReplayedLog::from_archive(&log, SharedVenue::default()).await?;
-            Ok(ReplayedArchive { status: log.status, log: replayed })
-        };
-        io::Result::Ok(replay.await)
-    };
-    let origin_count = options.archive_paths.keys().map(|index| index + 1).fold(origins.count_servers(), usize::max);
-    join_all((0..origin_count).map(read_archive)).await.into_iter().collect()
+/// A file stands in for a stopped origin. A running one is read too, because its archive can be of another history.
+async fn read_archives(options: &RestoreOptions, origins: &ArchiveTransport, survey: &Survey) -> io::Result<Logs> {
+    let mut logs = Logs::default();
+    for (index, path) in &options.archive_paths {
+        let kind = if is_discarded_log(path)? { SourceKind::DiscardedLog } else { SourceKind::NamedArchive };
+        logs.add_result(*index, Source::replay_archive(kind, *index, read_log_file(path)?).await);
+    }
+    let is_named = |index| options.archive_paths.iter().any(|&(named_index, _)| named_index == index);
+    let indexes = (0..origins.count_servers()).filter(|&index| !is_named(index) || survey.0[index].is_ok());
+    for (index, result) in join_all(indexes.map(async |index| (index, fetch_log(origins, index).await))).await {
+        match result {
+            Ok(archive) if archive.status.position.is_none() && is_named(index) => {}
+            Ok(archive) => {
+                logs.add_result(index, Source::replay_archive(SourceKind::RunningArchive, index, archive).await);
+            }
+            Err(error) => logs.add_result(index, Err(error)),
+        }
+    }
+    // The operator's file can have been renamed.
+    for named_index in 0..logs.sources.len() {
+        let named = &logs.sources[named_index];
+        let is_replaced = logs.sources.iter().any(|running| {
+            running.kind == SourceKind::RunningArchive
+                && running.origin_index == named.origin_index
+                && running.status.generation.replaces(&named.status.generation)
+        });
+        if is_replaced {
+            logs.sources[named_index].kind = SourceKind::DiscardedLog;
+        }
+    }
+    Ok(logs)
+}
+
+impl Logs {
+    fn add_result(&mut self, origin_index: usize, result: io::Result<Source>) {
+        match result {
+            Ok(source) => self.sources.push(source),
+            Err(error) => self.unread_archives.push((origin_index, error)),
+        }
+    }
+}
+
+fn is_discarded_log(path: &Path) -> io::Result<bool> {
+    let path = std::path::absolute(path)?;
+    Ok(path.parent().is_some_and(|directory| list_abandoned_logs(directory).contains(&path)))
 }

@@ -43,10 +43,11 @@ pub struct RestoreFiles {
     marker: Mutex<Option<RestoreMarker>>,
 }
 
-/// Returns whether `directory` is absent, is empty, or has only the remainder of an interrupted restore.
+/// Returns whether `directory` is absent, is empty, or has only the remainder of an interrupted restore and the
+/// `lost+found` of a new file system.
 pub fn is_directory_unused(directory: &Path) -> bool {
-    let partial_path = get_partial_path(&directory.join(PENDING_BACKUP_FILE));
-    std::fs::read_dir(directory).into_iter().flatten().flatten().all(|entry| entry.path() == partial_path)
+    let ignored_paths = [get_partial_path(&directory.join(PENDING_BACKUP_FILE)), directory.join("lost+found")];
+    std::fs::read_dir(directory).into_iter().flatten().flatten().all(|entry| ignored_paths.contains(&entry.path()))
 }
 
 /// Fails after an interrupted restore, because the directory would otherwise count as empty and start a new cluster.

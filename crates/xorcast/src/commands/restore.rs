@@ -13,7 +13,7 @@ use crate::config_change::{back_up_config_file, save_public_files};
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A file that `xorcast backup` wrote. Without it, the longest archive of the origins is restored.
+    /// A file that `xorcast backup` wrote. Without it, the longest log of the origins and of --replica is restored.
     file: Option<PathBuf>,
     /// One replica's data directory. It must be empty or absent, or have only the partial file of an interrupted restore.
     #[arg(long, value_name = "DIRECTORY", required_unless_present = "dry_run")]
@@ -22,6 +22,9 @@ pub struct Arguments {
     /// Repeatable.
     #[arg(long = "archive", value_name = "INDEX=PATH", value_parser = parse_archive)]
     archives: Vec<(usize, PathBuf)>,
+    /// Also read the data directory that a stopped replica has left, which can have writes that no archive has. Repeatable.
+    #[arg(long = "replica", value_name = "DIRECTORY")]
+    replica_directories: Vec<PathBuf>,
     /// If the archives conflict, keep the writes of origin INDEX instead of the most recent history.
     #[arg(long, value_name = "INDEX", conflicts_with = "file")]
     prefer_origin: Option<usize>,
@@ -50,7 +53,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments {
         file,
         data_directory,
-        archives,
+        archives: archive_paths,
+        replica_directories,
         prefer_origin,
         accept_data_loss,
         dry_run,
@@ -62,9 +66,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let secrets = CoordinatorSecrets::load(&secrets_path, &config)?;
     let read_backup = |path: &PathBuf| std::fs::read(path).with_context(|| format!("cannot read {}", path.display()));
     let backup = file.as_ref().map(read_backup).transpose()?;
-    let archive_paths = archives.into_iter().collect();
-    let options =
-        RestoreOptions { config: config.clone(), secrets, backup, archive_paths, preferred_origin: prefer_origin };
+    let options = RestoreOptions {
+        config: config.clone(),
+        secrets,
+        backup,
+        archive_paths,
+        replica_directories,
+        preferred_origin: prefer_origin,
+    };
     let source = file.as_ref().map_or("the cluster".into(), |path| path.display().to_string());
     let plan = block_on(RestorePlan::create(options))?.with_context(|| format!("cannot restore {source}"))?;
 

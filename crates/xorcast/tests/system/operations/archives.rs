@@ -316,3 +316,90 @@ async fn answer_to_a_write_waits_for_the_archive_of_a_running_origin() {
     )
     .await;
 }
+
+/// journal/bugs/undone-restore-ignores-running-origins.md. Origin 1 is down before the first restore, so it keeps no
+/// discarded log.
+#[tokio::test]
+async fn one_discarded_log_undoes_a_restore_and_keeps_the_erasures_and_tokens_since() {
+    run_restore_script(
+        r#"
+        publish_clip goal; wait_for_archives; stop_origins 1; xorcast backup early.backup
+        cp goal.bin save.bin; xorcast clip publish save.bin --allow-single-copy
+        xorcast token issue phone --phone-id 17 > phone.token; start_phone --config hosts/app/cluster.toml
+        wait_until "grep 'is_complete.:true' phone.events"; stop_process $phone_pid
+        wait_for_status 'Archive lag: +0 log entries at origin 0'
+        destroy_replicas; start_server origin-1; wait_until "call_api ${origin_urls[1]}/healthz"
+        restore_replica 0 early.backup --accept-data-loss; start_replicas 0 1 2; confirm_restore placement
+        wait_for_status 'Problem: Origin 0 has log entries'
+        xorcast token issue editor > later.token; xorcast erase --phone-id 17; publish_clip foul; wait_for_archives
+
+        option=$(xorcast status | grep -om1 -- '--archive 0=[^ ]*'); destroy_replicas
+        restore_replica 0 $option --accept-data-loss > result.txt
+        grep 'issue of Editor token' result.txt; grep 'publication of clip "foul"' result.txt
+        start_replicas 0 1 2; confirm_restore placement; check_catalogs goal save
+        expect_error 'has been revoked' xorcast clip list --token-file later.token
+        expect_error 404 call_api ${replica_urls[0]}/v1/phones/17
+        "#,
+    )
+    .await;
+}
+
+/// journal/bugs/restored-move-is-not-followed.md. No archive has the configuration, because it has never changed.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn stopped_origins_follow_an_edit_of_the_first_revision() {
+    run_restore_script(
+        r#"
+        publish_clip goal; wait_for_archives; stop_origins 0 1; destroy_replicas
+        awk '/^\[/ {is_lost = /coordinators/ && ++count == 3} is_lost {sub(/127.0.0.1/, "127.0.0.2")} 1' \
+            cluster.toml > hosts/coordinator-0/cluster.toml
+        replica_hosts[2]=127.0.0.2
+        restore_replica 0 $archive_options; start_replicas 0 1 2
+        for index in 0 1; do start_server origin-$index; done
+        for index in 0 1; do wait_until "grep 127.0.0.2 hosts/origin-$index/origin-$index/latest-cluster.toml"; done
+        "#,
+    )
+    .await;
+}
+
+/// journal/bugs/restore-loses-confirmed-placement.md. A file in place of its directory keeps the origin from archiving.
+#[tokio::test]
+async fn placement_report_is_unconfirmed_until_an_archive_has_it() {
+    run_restore_script(
+        r#"
+        xorcast token issue phone --phone-id 1 > phone.token; stop_origins 0 1
+        mv hosts/origin-1/origin-1/archive .; touch hosts/origin-1/origin-1/archive
+        start_server origin-1; wait_for_status 'Origin 1 cannot archive'; wait_for_status 'Origins: +1 of 2'
+        mkfifo phone.input phone.output; exec 3<> phone.input
+        cat phone.output > phone.events &
+        xorcast phone --supervised --token-file phone.token --data-directory phone < phone.input > phone.output &
+        wait_until 'grep is_confirmed phone.events'
+        if grep 'is_confirmed.:true' phone.events; then false; fi
+        start_server origin-0; wait_for_status 'Archive lag: +0 log entries at origin 0'
+        head -c 2000 /dev/urandom > goal.bin; xorcast clip publish goal.bin --allow-single-copy
+        wait_until "grep 'is_confirmed.:true' phone.events"
+        "#,
+    )
+    .await;
+}
+
+/// journal/bugs/restore-loses-confirmed-placement.md. All replicas confirm the takedown while the origins are down.
+#[tokio::test]
+async fn surviving_replica_has_the_writes_that_no_archive_has() {
+    run_restore_script(
+        r#"
+        publish_clip foul; publish_clip goal; xorcast backup venue.backup; wait_for_archives; stop_origins 0 1
+        xorcast clip take-down foul; check_catalogs goal
+        kill_replicas 0 1 2; mv $(get_directory 2) survivor; rm -r hosts/coordinator-?/coordinator-?
+        sha256sum survivor/* > checksums.txt
+        expect_error 'cannot read the replica in hosts' restore_replica 0 $archive_options --replica hosts
+        xorcast restore --dry-run $archive_options --replica survivor venue.backup > losses.txt
+        grep -F 'takedown of clip "foul" (the replica in survivor)' losses.txt
+        restore_replica 0 $archive_options --replica survivor; sha256sum --check checksums.txt
+        start_replicas 0 1 2; for index in 0 1; do start_server origin-$index; done
+        confirm_restore live; check_catalogs goal; wait_for_archives
+        [[ -z $(find hosts -name 'abandoned-*') ]]
+        "#,
+    )
+    .await;
+}

@@ -63,3 +63,83 @@ async fn cluster_recovers_from_the_loss_of_two_replicas_and_of_all_origins() {
     )
     .await;
 }
+
+/// Leaves the replicas with a cluster.toml from before `keys retire`, and a backup from before the rotation.
+const LOSE_RETIREMENT: &str = r#"
+    publish_clip goal; xorcast backup venue.backup; xorcast keys rotate
+    for server in ${servers[@]}; do kill -KILL ${pids[$server]}; wait ${pids[$server]} || true; install_files $server; start_server $server; done
+    wait_for_servers
+    check_retirement() {
+        expect_error 'not issued by this cluster' xorcast clip list --token-file hosts/app/secrets/operator.token
+    }
+"#;
+
+/// journal/bugs/restore-without-origins-revives-credentials.md
+#[tokio::test]
+async fn restore_that_has_lost_a_retirement_is_confirmed_only_after_its_repetition() {
+    let script = r#"
+        xorcast keys retire; wait_for_archives; stop_origins 0 1
+        restore_cluster 0 venue.backup --accept-data-loss
+        for index in 0 1; do start_server origin-$index; wait_until "call_api ${origin_urls[index]}/readyz"; done
+        confirm_restore live; check_retirement; check_catalogs goal
+        wait_for_servers; xorcast config pull; xorcast keys retire | grep 'No rotation is in progress'
+        xorcast token issue phone --phone-id 1 > phone.token; start_phone; watch_clip goal --retry 20
+    "#;
+    run_restore_script(&[LOSE_RETIREMENT, script].concat()).await;
+}
+
+/// The discarded history has purged the clip, so only the operator's command can sign it again.
+#[tokio::test]
+async fn returning_origins_repeat_a_lost_retirement_after_a_change_of_the_configuration() {
+    let script = r#"
+        xorcast clip take-down goal
+        wait_until "call_api ${replica_urls[0]}/v1/placement | grep 'is_allocation_current.:true'"
+        xorcast phase live; xorcast phase placement
+        xorcast keys retire; wait_for_archives; stop_origins 0 1
+        restore_cluster 0 venue.backup --accept-data-loss; confirm_restore placement
+        xorcast config pull; xorcast config set origin_mbit_s=12000
+        for index in 0 1; do start_server origin-$index; done
+        wait_for_status 'keys retire'; check_retirement; wait_for_servers
+        xorcast config pull; xorcast keys retire; wait_for_servers
+        grep -x 'origin_mbit_s = 12000.0' cluster.toml; check_catalogs goal
+        wait_until "xorcast status > status.txt && ! grep 'keys retire' status.txt"
+    "#;
+    run_restore_script(&[LOSE_RETIREMENT, script].concat()).await;
+}
+
+#[tokio::test]
+async fn returning_origin_shows_the_tokens_of_an_issuer_that_is_revoked_since_the_restore() {
+    run_restore_script(
+        r#"
+        xorcast token issue operator > issuer.token; xorcast backup venue.backup
+        xorcast token issue editor --token-file issuer.token > leaked.token
+        xorcast token issue viewer > kept.token; wait_for_archives; stop_origins 0 1
+        restore_cluster 0 venue.backup --accept-data-loss; confirm_restore live
+        xorcast token revoke --file issuer.token
+        start_server origin-1; wait_for_status 'Archive lag: .* 0 log entries at origin 1'
+        expect_error 'has been revoked' xorcast clip list --token-file leaked.token
+        xorcast clip list --token-file kept.token; xorcast token list | grep -i viewer
+        "#,
+    )
+    .await;
+}
+
+/// journal/bugs/outdated-file-replaces-moved-origins.md. The replica's own file has the origins' earlier addresses.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn restore_gets_the_revocations_and_the_configuration_from_origins_that_have_moved() {
+    run_restore_script(
+        r#"
+        publish_clip goal; xorcast token issue operator > leaked.token; xorcast backup venue.backup
+        move_server origin 0; move_server origin 1
+        xorcast token revoke --file leaked.token
+        xorcast config set origin_mbit_s=500
+        restore_cluster 0 venue.backup --accept-data-loss; confirm_restore live
+        expect_error 'has been revoked' xorcast clip take-down goal --token-file leaked.token
+        wait_until "call_api ${replica_urls[1]}/v1/config > committed.toml"
+        grep -x 'origin_mbit_s = 500.0' committed.toml
+        publish_clip save; check_catalogs goal save
+        "#,
+    )
+    .await;
+}

@@ -1,0 +1,17 @@
+# A restore lost writes that all replicas had confirmed
+
+State: fixed
+
+The fault check found it: two placement reports, confirmed 0.1 s before the replicas' disks were erased, were missing for 14 s. The checker and the manual then got an exception for that.
+A model reviewer pointed out that a restore also ignored the replicas' directories where those had survived.
+
+**Cause.** All replicas usually have an entry before an archive does, and that confirmed a report. The restore read only archives.
+
+**Fix.** While an origin runs, a report is confirmed only once an archive has it. `restore --replica DIRECTORY` reads a surviving replica like any other source: it is restored if it is the longest, and otherwise compared.
+After a conflict, a restore without such a directory lists the replicas' writes as unknown, and no longer says that nothing is lost. The checker's exception is gone.
+
+All replicas still confirm a report while no origin runs, and a staff write while none archives. It then has three or five copies, and a restore keeps it if one survives. If every one of those disks is lost, nothing has the write.
+
+**Test.** `operations::archives::placement_report_is_unconfirmed_until_an_archive_has_it` and `surviving_replica_has_the_writes_that_no_archive_has` (system), and `report_just_before_a_restore_must_not_be_forgotten` in `xorcast-fault-check`.
+
+**Cost.** The acknowledgment of a report waits for an origin's next pull, up to 0.2 s. While the running origins cannot archive, each takes its timeout of 0.5 s, and says that it is unconfirmed.
