@@ -3,10 +3,6 @@
 use super::{Rule, Violations};
 use crate::record::{ABSENT, FaultKind, Interval, Key, Placement, Record, Target};
 
-const ARCHIVE_LAG_S: f64 = 2.0;
-/// Every app runs after the load, and has this long to repeat a lost report.
-const REPETITION_TIME_S: f64 = 10.0;
-
 pub fn check_placement(record: &Record, violations: &mut Violations) {
     for read in &record.placement_reads {
         let is_earlier =
@@ -23,14 +19,7 @@ pub fn check_placement(record: &Record, violations: &mut Violations) {
                 && matches!(fault.kind, FaultKind::EmptyDisk | FaultKind::OldDisk)
                 && fault.interval.overlaps(Interval::new(report.interval.end_s, read.interval.end_s))
         });
-        // All replicas can confirm a report before an archive has it. The phone repeats it when its app next runs.
-        let precedes_restore = record.faults.iter().any(|fault| {
-            fault.kind == FaultKind::Restore && (fault.interval.start_s - report.interval.end_s).abs() < ARCHIVE_LAG_S
-        });
-        if is_erased
-            || has_lost_disk
-            || precedes_restore && read.interval.start_s < record.load.end_s + REPETITION_TIME_S
-        {
+        if is_erased || has_lost_disk {
             continue;
         }
         // A record may lack a holding, whose version has been replaced or taken down, but has no other value for it.

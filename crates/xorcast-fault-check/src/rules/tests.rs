@@ -244,7 +244,7 @@ fn confirmed_placement_must_stay_recorded_until_an_erasure() {
 }
 
 #[test]
-fn report_just_before_a_restore_must_be_repeated() {
+fn report_just_before_a_restore_must_not_be_forgotten() {
     let mut record = Record { load: Interval::new(0.0, 100.0), ..build_record() };
     let build_placement = |time_s, sequence| Placement {
         phone: 0,
@@ -253,12 +253,10 @@ fn report_just_before_a_restore_must_be_repeated() {
         holdings: Vec::new(),
     };
     add_fault(&mut record, Target::Cluster, FaultKind::Restore, 10.0, 15.0);
-    for (report_s, read_s, expected) in
-        [(9.0, 20.0, &[][..]), (7.0, 20.0, &[PlacementForgotten]), (9.0, 120.0, &[PlacementForgotten])]
-    {
+    for (report_s, read_s) in [(9.0, 20.0), (7.0, 20.0), (9.0, 120.0)] {
         record.acknowledgments = vec![build_placement(report_s, Some(2))];
         record.placement_reads = vec![build_placement(read_s, Some(1))];
-        assert_rules(&record, expected);
+        assert_rules(&record, &[PlacementForgotten]);
     }
 }
 
