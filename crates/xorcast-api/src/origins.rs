@@ -27,6 +27,11 @@ pub struct OriginClip {
     pub encoding_hash: Hash,
     pub size_bytes: u64,
     pub forecast_weight: f64,
+    /// Phones store the file, but must not play it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_embargoed: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expires_at: Option<xorcast_proto::Timestamp>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

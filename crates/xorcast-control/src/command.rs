@@ -98,6 +98,10 @@ pub enum Command {
         /// The request's claim on its Wi-Fi channel. The admission is refused if the channel cannot meet it.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         channel_booking: Option<Box<xorcast_admission::ChannelBooking>>,
+        /// The admission is refused if the clip's embargo ends or the clip expires by this time, and the log has not
+        /// applied that yet. It is `None` below [`CommandLevel::VERSION_0_6`].
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        requested_at: Option<Timestamp>,
     },
     /// Closes requests that their phones have ended.
     CloseRequests(Vec<RequestId>),
@@ -344,7 +348,7 @@ pub enum CommandError {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AdmittedPlay {
     pub terms: xorcast_proto::PlayTerms,
-    /// The play continues a download, so its content can be of an earlier version of the clip.
+    /// The play continues a download, so its content can have been replaced or taken down.
     pub is_resumed: bool,
 }
 

@@ -35,10 +35,12 @@ impl CommandLevel {
     }
 }
 
-/// Returns the level of `command`, apart from the commands that it contains. Every executable of format version 5 has
-/// all of today's commands.
-fn get_own_level(_command: &Command) -> CommandLevel {
-    CommandLevel::default()
+/// Returns the level of `command`, apart from the commands that it contains.
+fn get_own_level(command: &Command) -> CommandLevel {
+    match command {
+        Command::Admit { requested_at: Some(_), .. } => CommandLevel::VERSION_0_6,
+        _ => CommandLevel::default(),
+    }
 }
 
 #[cfg(test)]

@@ -48,12 +48,25 @@ impl CatalogFeed {
         }
         let (feed, context, sender) = (self.clone(), context.clone(), sender.clone());
         tokio::spawn(async move {
-            if let Ok(Some(())) = tokio::time::timeout(COMMIT_TIMEOUT, context.proposer.commit_barrier()).await
-                && feed.update_snapshot(&context.venue).await.is_some()
-            {
+            if let Ok(Some(())) = tokio::time::timeout(COMMIT_TIMEOUT, feed.wait_for_current_snapshot(&context)).await {
                 feed.send_response(&context, &request, received_at, &sender);
             }
         });
+    }
+
+    /// Waits until the snapshot has every write before this call, and every expiry and end of an embargo. The leader
+    /// commits those up to 250 ms after their time, or after its election.
+    async fn wait_for_current_snapshot(&self, context: &Context) -> Option<()> {
+        let called_at = context.health.get_min_time();
+        let mut revisions = context.venue.listing_revision.subscribe();
+        context.proposer.commit_barrier().await?;
+        loop {
+            self.update_snapshot(&context.venue).await?;
+            if self.snapshot.read().valid_until.is_none_or(|time| time > called_at) {
+                return Some(());
+            }
+            revisions.changed().await.ok()?;
+        }
     }
 
     fn send_response(
@@ -91,7 +104,8 @@ impl CatalogFeed {
 
     /// A pass over the phones ends before the next starts, so frequent changes starve none.
     ///
-    /// During a match, only a phone's planner tells it. A new clip then shares the packet of the next assignment.
+    /// Every replica tells each of its phones, because none knows whether another still reaches that phone. During a
+    /// match, a planner's announcement of a new clip shares the packet of the next assignment.
     pub async fn announce_changes(&self, context: &Context) {
         let (mut revisions, mut announced) = (context.venue.listing_revision.subscribe(), self.snapshot.read().clone());
         let mut deferred_senders = Vec::new();
@@ -120,12 +134,9 @@ impl CatalogFeed {
             let (message, mut recipients, mut senders) =
                 (CoordinatorMessage::Catalog(Box::new(message)), Vec::new(), Vec::new());
             context.phones.visit_connections(|connection| {
-                let mut session = connection.state.lock();
-                let planner =
-                    session.router.get_planner().filter(|_| announced.summary.is_live && previous.summary.is_live);
-                session.has_missed_listing = planner.is_some_and(|planner| planner != context.peers.own_index);
-                recipients
-                    .extend((!session.has_missed_listing).then(|| (connection.sender.clone(), planner.is_some())));
+                let is_planned = announced.summary.is_live
+                    && connection.state.lock().router.get_planner() == Some(context.peers.own_index);
+                recipients.push((connection.sender.clone(), is_planned));
             });
             deferred_senders.clear();
             for (sender, is_planned) in recipients {

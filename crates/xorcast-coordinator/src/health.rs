@@ -3,7 +3,8 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use tokio::sync::watch;
-use xorcast_proto::{CellId, ReplicaIndex};
+use xorcast_net::get_timestamp;
+use xorcast_proto::{CellId, ReplicaIndex, Timestamp};
 use xorcast_rollout::ClockState;
 
 /// What the `replica` thread publishes.
@@ -46,6 +47,11 @@ impl Health {
     /// Returns whether the replica may plan cells and answer requests.
     pub fn is_available(&self) -> bool {
         !*self.is_shutting_down.borrow() && !self.clock_state.borrow().is_wrong() && !self.is_lagging()
+    }
+
+    /// Returns a time that has passed by every clock that can be right.
+    pub fn get_min_time(&self) -> Timestamp {
+        get_timestamp() - self.clock_state.borrow().get_possible_lead()
     }
 
     pub fn is_lagging(&self) -> bool {

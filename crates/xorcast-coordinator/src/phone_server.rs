@@ -113,11 +113,7 @@ async fn serve_connection(
     let sender = writer.spawn_sender(MAX_QUEUED_BYTES);
     let ((path, key), mut outputs) = (DatagramPath::generate(), Vec::new());
     let router = Session::open(&context.configs.initial.venue, phone, session_id, &mut outputs);
-    let session = Arc::new(Mutex::new(SessionState {
-        router,
-        activity: SessionActivity::new(get_timestamp()),
-        has_missed_listing: false,
-    }));
+    let session = Arc::new(Mutex::new(SessionState { router, activity: SessionActivity::new(get_timestamp()) }));
     let (path, channel_id) = (Arc::new(path), key.channel_id);
     let connection = Connection {
         session: session_id,
@@ -191,13 +187,7 @@ async fn forward_messages(
                     context.monitor.rehearsal.record_report(phone, report);
                 }
                 PhoneMessage::Echo { id } => _ = sender.send(&CoordinatorMessage::EchoReply { id }),
-                message => {
-                    let mut session = session.lock();
-                    if session.take_missed_listing(&message) {
-                        sender.send(&services.catalog.build_summary_message());
-                    }
-                    session.router.handle_message(message, &mut outputs)?;
-                }
+                message => session.lock().router.handle_message(message, &mut outputs)?,
             }
             context.deliver_session_outputs(&mut outputs).await;
         }

@@ -30,17 +30,9 @@ pub struct SessionState {
     /// Routes the messages of both transports.
     pub router: Session,
     pub activity: SessionActivity,
-    /// This replica has left a change of the listing to the phone's planner.
-    pub has_missed_listing: bool,
 }
 
 impl SessionState {
-    /// Returns whether the phone needs the listing's summary, because `message` names another planner.
-    pub fn take_missed_listing(&mut self, message: &PhoneMessage) -> bool {
-        matches!(message, PhoneMessage::Status(status) if status.planner != self.router.get_planner())
-            && std::mem::take(&mut self.has_missed_listing)
-    }
-
     /// Returns `false` if the phone has been sent `Disconnect`.
     pub fn record_message(&mut self, message: &PhoneMessage) -> bool {
         self.activity.record_message(get_timestamp(), message);

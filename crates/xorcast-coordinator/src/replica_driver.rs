@@ -77,6 +77,8 @@ pub async fn drive_replica(
             replica.set_config(context.configs.control.borrow().clone());
             replica.set_origin_count(context.configs.initial.origins.len() as u8);
             replica.set_available(context.health.is_available());
+            let clock_state = *context.health.clock_state.borrow();
+            replica.set_clock_lead((clock_state != ClockState::Unknown).then(|| clock_state.get_possible_lead()));
             let lag = context.input_lag.get_lag();
             if OVERLOAD_LAGS.contains(&lag) {
                 replica.record_overload(get_timestamp());

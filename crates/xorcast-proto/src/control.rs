@@ -608,7 +608,7 @@ pub struct PhoneStatus {
     /// The Wi-Fi channel. `None` if the phone is on none, or cannot tell.
     #[n(7)]
     pub channel: Option<crate::ChannelId>,
-    /// The phone's planner, if it is connected. During a match, only that replica announces changes to the phone.
+    /// The phone's planner, if it is connected. During a match, only that replica announces allocations to the phone.
     #[n(8)]
     pub planner: Option<crate::ReplicaIndex>,
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 
-use crate::{ContentId, Hash, MAX_PLAYBACK_TIME, PerSegment, Segment};
+use crate::{Acceptance, ContentId, Hash, MAX_PLAYBACK_TIME, PerSegment, Segment, Signed};
 
 /// Makes a [`crate::PhoneMessage::Request`] a play.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
@@ -20,7 +20,7 @@ pub struct PlayRequest {
     pub resumed: Option<ResumedPlay>,
 }
 
-/// The download that a play continues. The planner admits this content or none, also if a later version has replaced it.
+/// The download that a play continues. The planner admits this content or none, also after a replacement or a takedown.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct ResumedPlay {
     #[n(0)]
@@ -30,6 +30,9 @@ pub struct ResumedPlay {
     /// Each segment's [`crate::SegmentProgress::deficit`].
     #[cbor(n(2), with = "crate::cbor::array_vec")]
     pub deficits: PerSegment<u32>,
+    /// The play's latest acceptance, without which it ends at a takedown. Release 0.5.0 sends none.
+    #[n(3)]
+    pub acceptance: Option<Box<Signed<Acceptance>>>,
 }
 
 /// What an [`Acceptance`] of a play has in addition to that of a request.

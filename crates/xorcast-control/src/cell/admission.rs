@@ -12,14 +12,14 @@ use xorcast_planner::{Activation, PlacementView, Refusal, RequestSpec};
 use xorcast_proto::timing::{COMMIT_TIMEOUT, PROGRESS_INTERVAL};
 use xorcast_proto::{
     Acceptance, Accepted, CoordinatorMessage, Epoch, IntactPieces, MAX_CLIP_ID_BYTES, MAX_OPEN_REQUESTS_PER_PHONE,
-    PlayRequest, RefusalReason, Rendition, RequestId,
+    PlayRequest, RefusalReason, Rendition, RequestId, ResumedPlay,
 };
 
 use super::context::{Context, TICK_INTERVAL};
 use super::load_control::MAX_ADMISSION_WAIT;
 use super::request_spec::build_request_spec;
 use super::requests::{ActiveRequest, OpenRequests, PendingRequest, Proposal, get_request_range};
-use crate::{AdmittedPlay, ClipVersion, Command, Output, Phase, ReplicaInput, Response};
+use crate::{AdmittedPlay, ClipVersion, Command, CommandLevel, Output, Phase, ReplicaInput, Response};
 
 /// An admission is proposed again after this long without a response, because the leader may have changed.
 const PROPOSAL_RETRY_INTERVAL: Duration = Duration::from_millis(300);
@@ -33,6 +33,16 @@ const SATURATED_RETRY_AFTER_MS: std::ops::Range<u64> = 5000..15_000;
 
 fn draw_refusal(context: &mut Context, reason: RefusalReason) -> Refusal {
     Refusal { reason, retry_after: Duration::from_millis(context.shared.random.u64(RETRY_AFTER_MS)) }
+}
+
+fn has_earlier_acceptance(context: &Context, id: RequestId, resumed: &ResumedPlay) -> bool {
+    resumed.acceptance.as_deref().is_some_and(|signed| {
+        let Acceptance { request, content, play, .. } = signed.payload;
+        request.phone == id.phone
+            && content == resumed.content
+            && play.is_some()
+            && context.shared.config.verifying_key.verify(signed).is_ok()
+    })
 }
 
 impl OpenRequests {
@@ -146,7 +156,10 @@ impl OpenRequests {
         let version = state.get_current_version(&request.clip_id).filter(|_| state.get_phase() != Phase::Closed);
         if let Some(resumed) = request.get_resumed_play() {
             let has_encoding = |old: &&ClipVersion| hash_encoding(&old.manifest.payload) == resumed.encoding_hash;
-            return match state.get_version(resumed.content).filter(has_encoding) {
+            // Only the acceptance shows that the play has begun before a takedown or an embargo.
+            let is_permitted =
+                state.get_current_version(&request.clip_id).is_some() || has_earlier_acceptance(context, id, resumed);
+            return match state.get_version(resumed.content).filter(|old| is_permitted && has_encoding(old)) {
                 Some(old) => self.admit_version(context, id, Some(old.clone())),
                 None => self.refuse_with_jitter(context, id, RefusalReason::UnknownClip),
             };
@@ -204,6 +217,8 @@ impl OpenRequests {
             booking,
             play,
             channel_booking,
+            requested_at: (context.state.get_command_level() >= CommandLevel::VERSION_0_6)
+                .then_some(request.requested_at),
         };
         let serial = context.allocate_proposal_serial();
         context.propose_command(serial, command.clone());

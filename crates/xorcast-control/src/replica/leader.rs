@@ -35,19 +35,23 @@ pub(super) struct LeaderDuties {
 }
 
 impl LeaderDuties {
-    /// Call it before [`Self::handle_tick`], and only while this replica's clock agrees with the others.
+    /// Call it before [`Self::handle_tick`], and only while this replica's clock counts as right. It can still be ahead
+    /// by `clock_lead`, and no later command undoes an expiry or the end of an embargo or of a day.
     pub(super) fn list_timed_commands(
         &self,
         now: Timestamp,
+        clock_lead: Duration,
         parameters: &VenueParameters,
         state: &VenueState,
     ) -> impl Iterator<Item = Command> + use<> {
         let deadline = now + parameters.get_deadline();
         let is_due = now >= self.next_check_at;
+        let min_time = now - clock_lead;
         [
             (is_due && state.has_future_times(now, deadline)).then_some(Command::CorrectTimes { now, deadline }),
-            (is_due && state.has_due_clip_times(now)).then_some(Command::ApplyClipTimes { now }),
-            (is_due && state.is_day_over(now) && !state.is_in_burst()).then_some(Command::BeginDay { now }),
+            (is_due && state.has_due_clip_times(min_time)).then_some(Command::ApplyClipTimes { now: min_time }),
+            (is_due && state.is_day_over(min_time) && !state.is_in_burst())
+                .then_some(Command::BeginDay { now: min_time }),
         ]
         .into_iter()
         .flatten()

@@ -19,6 +19,7 @@ mod retirements;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use assignments::{AssignmentService, Enrolment, answer_enrolment};
 use detector::FailureDetector;
@@ -40,6 +41,7 @@ pub struct Replica {
     proposals: ProposalQueue,
     assignments: AssignmentService,
     leader_duties: LeaderDuties,
+    clock_lead: Option<Duration>,
     origin_monitor: OriginMonitor,
     reports: ReportBatcher,
     retirements: RetirementNotifier,
@@ -57,6 +59,7 @@ impl Replica {
             proposals: ProposalQueue::new(now),
             assignments: AssignmentService::default(),
             leader_duties: LeaderDuties::default(),
+            clock_lead: Some(Duration::ZERO),
             origin_monitor: OriginMonitor::new(now),
             reports: ReportBatcher::default(),
             retirements: RetirementNotifier::default(),
@@ -82,6 +85,11 @@ impl Replica {
     /// A new replica is available. A clean shutdown waits until [`Self::list_planned_cells`] is empty.
     pub fn set_available(&mut self, is_available: bool) {
         self.detector.is_available = is_available;
+    }
+
+    /// Tells how far this replica's clock can be ahead of the right time; `None` if that is unknown. The default is 0.
+    pub fn set_clock_lead(&mut self, clock_lead: Option<Duration>) {
+        self.clock_lead = clock_lead;
     }
 
     /// Equals [`ReplicaInput::Overloaded`], for a driver that sees its planners' threads fall behind.
@@ -174,8 +182,8 @@ impl Replica {
             if let Some(command) = self.origin_monitor.create_update(now, state, is_relayed) {
                 self.proposals.propose_command(command, outputs);
             }
-            if self.detector.is_available {
-                for command in self.leader_duties.list_timed_commands(now, &self.config.parameters, state) {
+            if let Some(clock_lead) = self.clock_lead.filter(|_| self.detector.is_available) {
+                for command in self.leader_duties.list_timed_commands(now, clock_lead, &self.config.parameters, state) {
                     self.proposals.propose_command(command, outputs);
                 }
             }

@@ -1,7 +1,7 @@
 //! Embargoes and expiries (journal/clip-rights.md).
 //!
-//! No reader compares a clip's times with its clock. The log ends an embargo and takes an expired clip down, so every
-//! planner and every phone's listing changes at the same entry.
+//! The log ends an embargo and takes an expired clip down, so every planner and every phone's listing changes at the
+//! same entry. Between a time and its entry, the clip is not admitted, and no listing is confirmed.
 
 use xorcast_api::ClipDetails;
 use xorcast_proto::{Timestamp, validate_availability};
@@ -22,6 +22,17 @@ fn list_details(command: &Command) -> Vec<(&String, &ClipDetails)> {
 impl Catalog {
     pub(super) fn is_embargoed(&self, clip_id: &str) -> bool {
         self.clips.get(clip_id).is_some_and(|clip| clip.availability.is_embargoed)
+    }
+
+    /// Returns whether a [`Command::ApplyClipTimes`] at `now` changes the clip.
+    pub(super) fn has_due_time(&self, clip_id: &str, now: Timestamp) -> bool {
+        let clip = self.clips.get(clip_id).filter(|clip| clip.current.is_some());
+        clip.and_then(|clip| clip.availability.get_next_time()).is_some_and(|time| time <= now)
+    }
+
+    /// Returns the earliest time at which a [`Command::ApplyClipTimes`] has an effect.
+    pub(super) fn find_next_time(&self) -> Option<Timestamp> {
+        self.list_current_availabilities().filter_map(|(_, times)| times.get_next_time()).min()
     }
 
     /// Fails if `command` would leave one of its clips expired at `now`, or never available.
@@ -54,7 +65,7 @@ impl Catalog {
 impl VenueState {
     /// Returns whether a [`Command::ApplyClipTimes`] at `now` has an effect.
     pub fn has_due_clip_times(&self, now: Timestamp) -> bool {
-        self.catalog.list_current_availabilities().any(|(_, times)| times.is_embargo_over(now) || times.is_expired(now))
+        self.catalog.find_next_time().is_some_and(|time| time <= now)
     }
 
     pub(super) fn apply_clip_times(&mut self, now: Timestamp) -> Result<(), CommandError> {

@@ -32,6 +32,12 @@ impl Availability {
         self.is_embargoed && self.available_from <= Some(now)
     }
 
+    /// Returns the earliest time that the log has yet to apply, if the clip has a current version.
+    pub(super) fn get_next_time(&self) -> Option<Timestamp> {
+        let embargo_end = self.is_embargoed.then(|| self.available_from.unwrap_or_default());
+        embargo_end.into_iter().chain(self.expires_at).min()
+    }
+
     pub(super) fn is_expired(&self, now: Timestamp) -> bool {
         self.expires_at.is_some_and(|time| time <= now)
     }

@@ -5,7 +5,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use xorcast_coding::{Listing, hash_bytes};
 use xorcast_proto::{
     CatalogMessage, CatalogRequest, Hash, ListedClip, ListedFile, ListedPoster, ListedSubtitles, ListingRevision,
-    ListingSummary, MediaType,
+    ListingSummary, MediaType, Timestamp,
 };
 
 use super::VenueState;
@@ -22,6 +22,8 @@ const MAX_CHANGE_BYTES: usize = 8 << 10;
 #[derive(Debug, Default)]
 pub struct CatalogSnapshot {
     pub summary: ListingSummary,
+    /// The earliest end of an embargo or expiry. From then on, the snapshot is outdated.
+    pub valid_until: Option<Timestamp>,
     listing: Listing,
     /// Also has the subtitles.
     posters: FxHashMap<Hash, Bytes>,
@@ -98,6 +100,7 @@ impl VenueState {
         };
         CatalogSnapshot {
             summary,
+            valid_until: self.catalog.find_next_time(),
             listing,
             posters: posters.map(|(hash, poster)| (*hash, poster.data.clone())).chain(subtitles).collect(),
             clip_id_hashes: self.catalog.clips.keys().map(|clip_id| hash_bytes(clip_id.as_bytes())).collect(),

@@ -3,6 +3,7 @@
 //! [`VenueState::apply`] is deterministic and accepts any command without panicking. A snapshot is the state's
 //! [`encode_stored`](crate::encode_stored) encoding, so a field that is added after a release needs a serde default.
 
+mod admission;
 mod allocation;
 mod api_writes;
 mod attendance;
@@ -61,9 +62,7 @@ use xorcast_admission::{ArrivalHistory, Booking, ChannelBooking, ChannelLedger, 
 use xorcast_planner::{PlacementRecord, PlacementView};
 use xorcast_proto::{CellId, ContentId, Layout, PhoneId, PlayTerms, RefusalReason, RequestId, Timestamp};
 
-use crate::{
-    AdmittedPlay, Command, CommandError, CommandLevel, MAX_CLIP_COUNT, OriginHealth, Phase, Response, StoredConfig,
-};
+use crate::{Command, CommandError, CommandLevel, MAX_CLIP_COUNT, OriginHealth, Phase, Response, StoredConfig};
 
 /// A planner that has missed more placement reports than this rereads the records of all its phones.
 const CHANGED_PHONES_CAPACITY: usize = 4096;
@@ -231,9 +230,25 @@ impl VenueState {
                 self.record_changed_phone(phone);
             }
             Command::WithdrawPieces { phone, ref lengths, .. } => self.withdraw_pieces(phone, lengths)?,
-            Command::Admit { request, ref clip_id, content, deadline, booking, play, ref channel_booking } => {
-                let bookings = (booking, channel_booking.as_deref());
-                return Ok(self.admit_request(request, clip_id, content, deadline, bookings, play));
+            Command::Admit {
+                request,
+                ref clip_id,
+                content,
+                deadline,
+                booking,
+                play,
+                ref channel_booking,
+                requested_at,
+            } => {
+                let is_resumed = play.is_some_and(|play| play.is_resumed);
+                return Ok(match self.check_admission(clip_id, content, is_resumed, requested_at, deadline) {
+                    Ok(content) => {
+                        let open_request =
+                            OpenRequest { content, deadline, booking, play: play.map(|play| play.terms) };
+                        self.admit_request(request, open_request, channel_booking.as_deref())
+                    }
+                    Err(response) => *response,
+                });
             }
             Command::SetOriginHealth(ref origins) => self.origin_health.clone_from(origins),
             Command::RecordChannels(ref report) => self.record_channel_report(report),
@@ -304,49 +319,24 @@ impl VenueState {
     fn admit_request(
         &mut self,
         id: RequestId,
-        clip_id: &str,
-        content: Option<ContentId>,
-        deadline: Timestamp,
-        (booking, channel_booking): (Option<Booking>, Option<&ChannelBooking>),
-        play: Option<AdmittedPlay>,
+        request: OpenRequest,
+        channel_booking: Option<&ChannelBooking>,
     ) -> Response {
-        match self.get_current_version(clip_id) {
-            _ if self.operations.is_restore_unconfirmed => Response::Refused(RefusalReason::Unavailable),
-            None => Response::Refused(RefusalReason::UnknownClip),
-            Some(_) if self.phase == Phase::Closed => Response::Refused(RefusalReason::Closed),
-            Some(_) if self.operations.is_paused_for_rollout => Response::Refused(RefusalReason::Unavailable),
-            Some(_) if deadline < self.min_admitted_deadline => Response::Refused(RefusalReason::Unavailable),
-            Some(current) => {
-                let low_content = self.get_low_rendition(current.content).map(|low| low.content);
-                let is_current = |&content: &ContentId| content == current.content || Some(content) == low_content;
-                let content = match (content, play) {
-                    (Some(content), _) if is_current(&content) => content,
-                    (Some(content), Some(AdmittedPlay { is_resumed: true, .. })) => {
-                        if self.catalog.versions.get(&content).is_none_or(|entry| *entry.clip_id != *clip_id) {
-                            return Response::Refused(RefusalReason::UnknownClip);
-                        }
-                        content
-                    }
-                    _ => return Response::VersionChanged(current.clone()),
-                };
-                let request = OpenRequest { content, deadline, booking, play: play.map(|play| play.terms) };
-                // A repeated proposal books nothing further.
-                let is_repeated = self.open_requests.get(&id) == Some(&request);
-                if is_repeated {
-                    return Response::Admitted;
-                }
-                if channel_booking.is_some_and(|booking| !self.fits_channel(id, booking))
-                    || booking.is_some_and(|booking| !self.origin_ledger.try_book(booking))
-                {
-                    return Response::Refused(RefusalReason::Overloaded);
-                }
-                self.reservations.remove(&id);
-                self.channel_ledger.remove_claim(id);
-                self.open_requests.insert(id, request);
-                channel_booking.inspect(|booking| self.record_claims(&booking.claims));
-                Response::Admitted
-            }
+        // A repeated proposal books nothing further.
+        let is_repeated = self.open_requests.get(&id) == Some(&request);
+        if is_repeated {
+            return Response::Admitted;
         }
+        if channel_booking.is_some_and(|booking| !self.fits_channel(id, booking))
+            || request.booking.is_some_and(|booking| !self.origin_ledger.try_book(booking))
+        {
+            return Response::Refused(RefusalReason::Overloaded);
+        }
+        self.reservations.remove(&id);
+        self.channel_ledger.remove_claim(id);
+        self.open_requests.insert(id, request);
+        channel_booking.inspect(|booking| self.record_claims(&booking.claims));
+        Response::Admitted
     }
 
     fn record_changed_phone(&mut self, phone: PhoneId) {

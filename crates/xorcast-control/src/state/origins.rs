@@ -49,6 +49,8 @@ impl VenueState {
             encoding_hash: hash_encoding(&entry.version.manifest.payload),
             size_bytes: entry.version.manifest.payload.size_bytes,
             forecast_weight: entry.forecast_weight,
+            is_embargoed: self.catalog.is_embargoed(&entry.clip_id),
+            expires_at: self.catalog.clips.get(&entry.clip_id).and_then(|clip| clip.availability.expires_at),
         };
         self.catalog.versions.values().filter(|entry| !entry.is_retired).map(describe_entry).collect()
     }

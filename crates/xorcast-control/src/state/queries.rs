@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use xorcast_api::{Clip, PhonePlacement, PlacementProgress};
 use xorcast_placement::ClipAllocation;
-use xorcast_proto::{Assignment, AssignmentEntry, CellId, ContentId, Holding, PhoneId, Role};
+use xorcast_proto::{Assignment, AssignmentEntry, CellId, ContentId, Holding, KeptLength, PhoneId, Role};
 
 use super::VenueState;
 use super::phones::{PhoneEntry, check_claimed_role};
@@ -127,17 +127,28 @@ impl VenueState {
             let index = retired_contents.partition_point(|range| range.end <= entry.layout.content);
             retired_contents.get(index).is_none_or(|range| !range.contains(&entry.layout.content))
         });
+        // A version whose requests are still open keeps its space, but no origin fills it any more.
+        let unfilled_entries = entries.extract_if(.., |entry| self.is_retired(entry.layout.content));
+        let kept_lengths = Vec::from_iter(unfilled_entries.map(|entry| KeptLength {
+            content: entry.layout.content,
+            piece_count: entry.piece_count,
+            min_piece_count: 0,
+        }));
         Some(Assignment {
             role: entry.role,
             revision: self.allocation.revision,
             report_sequence: entry.report_sequence,
             entries,
-            kept_lengths: Vec::new(),
+            kept_lengths,
             retired_contents,
             fill_grant: None,
             first_live_content: self.is_match_in_progress().then_some(self.first_live_content),
             enrolment_serial: 0,
         })
+    }
+
+    fn is_retired(&self, content: ContentId) -> bool {
+        self.catalog.versions.get(&content).is_some_and(|entry| entry.is_retired)
     }
 
     pub(crate) fn get_ticket_and_quota(&self, phone: PhoneId) -> Option<(CellId, u64)> {
@@ -167,10 +178,9 @@ impl VenueState {
     /// Returns whether a request is open for a retired version that only phones' completed copies hold. A new
     /// allocation waits for it, because no later one would tell the phones to delete them.
     pub(crate) fn has_unallocated_retired_request(&self) -> bool {
-        self.open_requests.values().any(|request| {
-            self.allocation.get_clip(request.content).is_none()
-                && self.catalog.versions.get(&request.content).is_some_and(|entry| entry.is_retired)
-        })
+        self.open_requests
+            .values()
+            .any(|request| self.allocation.get_clip(request.content).is_none() && self.is_retired(request.content))
     }
 
     pub(crate) fn is_enrolled(
@@ -235,7 +245,8 @@ impl VenueState {
         // Phones with the same allocation, role and quota have the same assignment.
         for group in phones.chunk_by(|first, second| first.0 == second.0) {
             let (index, role, quota_bytes) = group[0].0;
-            let assignment = self.select_allocation(index).build_assignment(role, quota_bytes);
+            let mut assignment = self.select_allocation(index).build_assignment(role, quota_bytes);
+            assignment.retain(|entry| !self.is_retired(entry.layout.content));
             let assigned_count = count_pieces(&assignment);
             let (prematch_entries, other_entries): (Vec<_>, Vec<_>) = (assignment.into_iter())
                 .partition(|entry| self.is_match_in_progress() && entry.layout.content < self.first_live_content);

@@ -56,6 +56,7 @@ fn repeated_write_gets_the_first_response_and_does_not_wait() {
     let request = RequestId { phone: PhoneId(1), serial: RequestSerial(1) };
     let (content, deadline) = (Some(ContentId(1)), Timestamp(1));
     let admission = Command::Admit {
+        requested_at: None,
         channel_booking: None,
         request,
         clip_id: "a".into(),

@@ -1,5 +1,7 @@
 //! Embargoes and expiries in the replicated state.
 
+use std::time::Duration;
+
 use xorcast_api::{ClipDetails, ClipTime, Publication};
 use xorcast_coding::Listing;
 use xorcast_control::{Command, CommandError, Response, VenueState, WriteConditions};
@@ -7,6 +9,7 @@ use xorcast_proto::{
     CatalogMessage, CatalogRequest, ClipError, ContentId, PhoneId, RefusalReason, RequestId, RequestSerial, Timestamp,
 };
 
+use crate::cluster::Cluster;
 use crate::venue::create_publication;
 
 fn publish_clip(state: &mut VenueState, now: u64, seed: u32, times: [Option<u64>; 2]) -> Result<(), ClipError> {
@@ -31,6 +34,7 @@ fn get_listing(state: &VenueState) -> Listing {
 fn admit_request(state: &mut VenueState) -> Response {
     let (request, content) = (RequestId { phone: PhoneId(1), serial: RequestSerial(1) }, Some(ContentId(0)));
     state.apply(&Command::Admit {
+        requested_at: None,
         channel_booking: None,
         request,
         clip_id: "secret".into(),
@@ -100,4 +104,60 @@ fn viewers_during_an_embargo_do_not_lower_the_demand_for_its_clip() {
     state.apply(&Command::ApplyClipTimes { now: Timestamp(10) });
     assert!(report_viewers(&mut state, 500..501) > 0.35);
     assert!(report_viewers(&mut state, 501..1000) < 0.1);
+}
+
+/// journal/bugs/tied-clock-ends-embargo.md
+#[test]
+fn leader_applies_only_the_times_that_have_passed_by_every_possible_clock() {
+    let mut cluster = Cluster::start();
+    let embargo_end = cluster.now + Duration::from_secs(1);
+    let expiry = embargo_end + Duration::from_secs(3);
+    publish_clip(&mut cluster.state, cluster.now.0, 1, [Some(embargo_end.0), Some(expiry.0)]).unwrap();
+    // Each row lasts 2 s, and has whether the clip is then published and available.
+    let rows = [(None, true, false), (Some(60), true, false), (Some(3), true, true), (Some(0), false, false)];
+    for (lead_s, is_published, is_available) in rows {
+        cluster.nodes.iter_mut().for_each(|node| node.replica.set_clock_lead(lead_s.map(Duration::from_secs)));
+        cluster.advance_ms(2000);
+        assert_eq!(cluster.state.get_published_version("secret").is_some(), is_published, "{lead_s:?}");
+        assert_eq!(cluster.state.get_current_version("secret").is_some(), is_available, "{lead_s:?}");
+    }
+}
+
+/// journal/bugs/expired-clip-served-after-outage.md
+#[test]
+fn request_is_unavailable_while_the_log_has_not_applied_a_due_time() {
+    let mut cluster = Cluster::start();
+    cluster.state.apply(&Command::RaiseCommandLevel(xorcast_control::CommandLevel::VERSION_0_6));
+    cluster.nodes.iter_mut().for_each(|node| node.replica.set_clock_lead(None));
+    let embargo_end = cluster.now + Duration::from_secs(1);
+    let expiry = embargo_end + Duration::from_secs(3);
+    publish_clip(&mut cluster.state, cluster.now.0, 1, [Some(embargo_end.0), Some(expiry.0)]).unwrap();
+    let mut serials = 1..;
+    for (delay_ms, expected_refusal) in [(2000, None), (3000, Some(RefusalReason::UnknownClip))] {
+        cluster.advance_ms(delay_ms);
+        let mut request_clip = |cluster: &mut Cluster| {
+            cluster.send_request(0, serials.next().unwrap(), "secret");
+            cluster.advance_ms(200);
+            cluster.list_decisions(0).pop().expect("the planner decides").err()
+        };
+        assert_eq!(request_clip(&mut cluster), Some(RefusalReason::Unavailable));
+        cluster.state.apply(&Command::ApplyClipTimes { now: cluster.now });
+        assert_eq!(request_clip(&mut cluster), expected_refusal);
+    }
+}
+
+/// journal/bugs/origin-serves-withdrawn-clips.md
+#[test]
+fn taken_down_version_with_an_open_request_is_kept_but_not_filled() {
+    let mut cluster = Cluster::start();
+    let phone = cluster.state.list_phones()[0];
+    let entry = cluster.state.get_assignment(phone).unwrap().entries[0];
+    let clip = cluster.state.list_clips().into_iter().find(|clip| clip.content == entry.layout.content).unwrap();
+    cluster.send_request(0, 1, &clip.clip_id);
+    cluster.advance_ms(200);
+    cluster.state.apply(&Command::TakeDown { clip_ids: vec![clip.clip_id] });
+    let assignment = cluster.state.get_assignment(phone).unwrap();
+    assert!(assignment.entries.iter().all(|other| other.layout.content != clip.content));
+    let kept = xorcast_proto::KeptLength { content: clip.content, piece_count: entry.piece_count, min_piece_count: 0 };
+    assert_eq!(assignment.kept_lengths, [kept]);
 }

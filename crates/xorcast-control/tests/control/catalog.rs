@@ -114,6 +114,7 @@ fn low_rendition_is_allocated_admitted_and_retired_with_its_version() {
 
     let request = RequestId { phone: PhoneId(1), serial: RequestSerial(1) };
     let admit = Command::Admit {
+        requested_at: None,
         channel_booking: None,
         request,
         clip_id: "a".into(),

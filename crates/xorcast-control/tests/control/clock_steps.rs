@@ -29,6 +29,7 @@ fn book_origin(cluster: &mut Cluster, cell: u32) -> Response {
         ..CellLoad::default()
     };
     cluster.state.apply(&Command::Admit {
+        requested_at: None,
         channel_booking: None,
         request: RequestId { phone: PhoneId(cell.into()), serial: RequestSerial(cluster.now.0) },
         clip_id: "clip-0".to_owned(),

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use xorcast_control::Command;
+use xorcast_control::{Command, CommandLevel};
 use xorcast_proto::*;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, create_retired_key, create_signing_key};
 use crate::venue::create_publication;
 
 /// Publishes a version of a clip of 60 s.
@@ -54,10 +54,51 @@ fn resumed_play_gets_its_own_version_or_a_refusal() {
     publish_version(&mut cluster, 101);
     let build_play = |encoding_hash| PlayRequest {
         position: Duration::from_secs(30),
-        resumed: Some(ResumedPlay { content: first.content, encoding_hash, deficits: PerSegment::new() }),
+        resumed: Some(ResumedPlay {
+            content: first.content,
+            encoding_hash,
+            deficits: PerSegment::new(),
+            acceptance: None,
+        }),
     };
     let resumed = request_play(&mut cluster, 2, build_play(first.encoding_hash)).unwrap();
     assert_eq!((resumed.content, resumed.version, resumed.get_span()), (first.content, 1, Duration::from_secs(10)));
     assert_eq!(request_play(&mut cluster, 3, build_play([7; 32])), Err(RefusalReason::UnknownClip));
     assert_eq!(request_play(&mut cluster, 4, PlayRequest::default()).unwrap().version, 2);
+}
+
+/// journal/bugs/takedown-ends-accepted-play.md
+#[test]
+fn only_a_play_with_its_own_acceptance_resumes_after_a_takedown() {
+    let mut cluster = Cluster::start();
+    publish_version(&mut cluster, 100);
+    let first = request_play(&mut cluster, 1, PlayRequest::default()).unwrap();
+    cluster.send_to_planner(0, PhoneMessage::Close { serial: RequestSerial(1) });
+    cluster.state.apply(&Command::TakeDown { clip_ids: vec!["long".into()] });
+    let build_play = |acceptance: Option<Signed<Acceptance>>| PlayRequest {
+        position: Duration::from_secs(30),
+        resumed: Some(ResumedPlay {
+            content: first.content,
+            encoding_hash: first.encoding_hash,
+            deficits: PerSegment::new(),
+            acceptance: acceptance.map(Box::new),
+        }),
+    };
+    let own_play = build_play(Some(create_signing_key().sign(first.clone())));
+    // A replica of release 0.5.0 would refuse the command.
+    assert_eq!(request_play(&mut cluster, 2, own_play.clone()), Err(RefusalReason::UnknownClip));
+    cluster.state.apply(&Command::RaiseCommandLevel(CommandLevel::VERSION_0_6));
+    assert_eq!(request_play(&mut cluster, 3, own_play).unwrap().content, first.content);
+
+    let other_request = RequestId { phone: PhoneId(first.request.phone.0 + 1), ..first.request };
+    let refused_plays = [
+        PlayRequest::default(),
+        build_play(None),
+        build_play(Some(create_retired_key().sign(first.clone()))),
+        build_play(Some(create_signing_key().sign(Acceptance { request: other_request, ..first.clone() }))),
+        build_play(Some(create_signing_key().sign(Acceptance { content: ContentId(0), ..first.clone() }))),
+    ];
+    for (serial, play) in (4..).zip(refused_plays) {
+        assert_eq!(request_play(&mut cluster, serial, play), Err(RefusalReason::UnknownClip), "serial {serial}");
+    }
 }

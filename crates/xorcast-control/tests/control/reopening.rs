@@ -151,6 +151,7 @@ fn waiting_change_refuses_requests_for_a_limited_time_and_never_in_a_match() {
     let mut is_admitted_after = |command, deadline_us| {
         state.apply(&command);
         let response = state.apply(&Command::Admit {
+            requested_at: None,
             channel_booking: None,
             request: xorcast_proto::RequestId { phone: xorcast_proto::PhoneId(1), serial: Default::default() },
             clip_id: "goal".into(),

@@ -110,6 +110,7 @@ fn list_commands() -> Vec<Command> {
         Command::WhileIdle { command: Box::new(Command::SetPhase(Phase::Live)), pauses_admission: false },
         Command::SetPeering(false),
         Command::Admit {
+            requested_at: None,
             channel_booking: None,
             request,
             clip_id: "a".into(),

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use xorcast_proto::{PlayRequest, PlayTerms, RefusalReason, RequestSerial, ResumedPlay, Timestamp};
+use xorcast_proto::{ContentId, PlayRequest, PlayTerms, RefusalReason, RequestSerial, ResumedPlay, Timestamp};
 
 use super::Phone;
 use crate::{BookingState, Output, RequestEvent};
@@ -53,6 +53,12 @@ impl Phone {
         let Some(play) = &mut self.accepted_requests[index].play else { return };
         play.paused_at = None;
         self.seek_request(now, id, position, outputs);
+    }
+
+    /// Returns whether a booking of `content` has a deadline after `now`, for which it counts on the cached pieces.
+    pub fn has_pending_deadline(&self, now: Timestamp, content: ContentId) -> bool {
+        let mut requests = self.accepted_requests.iter().filter(|request| request.content == content);
+        requests.any(|request| request.is_booked() && now < request.deadline + request.acceptance.payload.get_span())
     }
 
     /// A jump of a paused player starts its pause again, because it needs the picture at `position`.
@@ -153,7 +159,9 @@ impl Phone {
         let request = &mut self.accepted_requests[index];
         request.serial = serial;
         let (content, encoding_hash) = (request.content, request.acceptance.payload.encoding_hash);
-        let resumed = ResumedPlay { content, encoding_hash, deficits: self.get_download(content).list_deficits() };
+        let acceptance = Some(request.acceptance.clone());
+        let deficits = self.get_download(content).list_deficits();
+        let resumed = ResumedPlay { content, encoding_hash, deficits, acceptance };
         let play = self.get_play(index);
         play.is_undecided = true;
         play.unbooked_position.take_if(|unbooked| *unbooked == position);

@@ -1,5 +1,6 @@
 //! Coordinator processes with scripted phones: the HTTP API, phone connections, and recovery from faults.
 
+mod catalog_feed;
 mod confirmation;
 mod delayed_writes;
 mod http_api;
