@@ -897,3 +897,21 @@ fn unrequested_assignment_is_answered_with_the_missing_pieces_unless_it_is_for_a
         assert_eq!(has_sent(&|message| matches!(message, PhoneMessage::RefreshAssignment { .. })), !is_applied);
     }
 }
+
+/// journal/bugs/extended-expiry-not-refilled.md
+#[test]
+fn version_that_the_phone_has_expired_is_stored_again_if_it_is_still_assigned() {
+    let mut model = Model::new(&[(1, 20), (2, 10)], 1.0);
+    model.placement.set_match_live(false);
+    model.complete_fill();
+    assert!(model.placement.expire_contents(&[ContentId(2)]));
+    model.placement.request_assignment(model.now);
+    model.complete_fill();
+    assert_eq!(model.stored, build_lengths(&[(1, 20)]));
+    assert_eq!(model.announced_retired, [ContentId(2)..ContentId(3)]);
+
+    model.placement.clear_expired_contents();
+    model.complete_fill();
+    assert_eq!(model.stored, model.assigned);
+    assert_eq!(model.announced_retired, []);
+}

@@ -1,5 +1,6 @@
 //! Follows which versions are retired, and evicts those of a [`RetirementNotice`] without a new assignment.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use xorcast_proto::{ContentId, RetirementNotice, Timestamp};
@@ -11,6 +12,8 @@ use super::{Placement, PlacementOutput};
 pub(super) struct RetiredContents {
     revision: u64,
     ranges: Vec<Range<ContentId>>,
+    /// The versions that the phone has expired on its own authority, which the coordinator can still list.
+    expired: BTreeSet<ContentId>,
     /// The driver has not yet been told of a change.
     has_changed: bool,
 }
@@ -33,15 +36,19 @@ impl RetiredContents {
     }
 
     pub fn replace_ranges(&mut self, revision: u64, ranges: &[Range<ContentId>]) {
-        *self = Self { revision, ranges: ranges.to_vec(), has_changed: self.has_changed || ranges != self.ranges };
+        self.has_changed |= ranges != self.ranges;
+        self.revision = revision;
+        self.ranges = ranges.to_vec();
     }
 
     pub fn contains(&self, content: ContentId) -> bool {
-        self.ranges.iter().any(|range| range.contains(&content))
+        self.expired.contains(&content) || self.ranges.iter().any(|range| range.contains(&content))
     }
 
     pub fn take_output(&mut self) -> Option<PlacementOutput> {
-        std::mem::take(&mut self.has_changed).then(|| PlacementOutput::Retire(self.ranges.clone()))
+        let expired_ranges = self.expired.iter().map(|&content| content..ContentId(content.0 + 1));
+        let ranges = self.ranges.iter().cloned().chain(expired_ranges);
+        std::mem::take(&mut self.has_changed).then(|| PlacementOutput::Retire(ranges.collect()))
     }
 }
 
@@ -58,12 +65,22 @@ impl Placement {
     /// Retires `contents` on the phone's own authority; the driver evicts them without waiting for a report.
     /// Returns `false` during a download, and the driver calls it again.
     pub fn expire_contents(&mut self, contents: &[ContentId]) -> bool {
-        let ranges = Vec::from_iter(contents.iter().map(|&content| content..ContentId(content.0 + 1)));
-        self.retired.merge_ranges(self.retired.revision, &ranges);
+        for &content in contents {
+            self.retired.has_changed |= self.retired.expired.insert(content);
+        }
         if !self.is_downloading {
             self.evict_retired_contents();
         }
         !self.is_downloading
+    }
+
+    /// Leaves the versions of [`Self::expire_contents`] to the coordinator again, which can have extended their times.
+    pub fn clear_expired_contents(&mut self) {
+        if !self.retired.expired.is_empty() {
+            self.retired.expired.clear();
+            self.retired.has_changed = true;
+            self.is_repair_due = true;
+        }
     }
 
     pub(super) fn is_awaiting_assignment(&self) -> bool {

@@ -90,6 +90,12 @@ impl Catalog {
         Ok((clip, Confirmation { confirmed_at_unix_s: record.cluster_time.0 / 1_000_000, age_s: round_up(age) }))
     }
 
+    /// Returns an upper bound on the coordinator's present time, if a majority has answered since the device's boot.
+    pub(crate) fn estimate_cluster_time(&self) -> Option<Timestamp> {
+        let record = self.0.confirmation.borrow().clone()?;
+        Some(record.cluster_time + UptimeSample::read_current().measure_time_since(&record.queried_at)?)
+    }
+
     /// Concurrent queries can end in any order.
     pub(super) fn record_confirmation(&self, record: ConfirmationRecord) {
         self.0.confirmation.send_if_modified(|current| {

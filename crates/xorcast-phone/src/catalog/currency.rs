@@ -21,7 +21,7 @@ use crate::RequestError;
 pub(super) const QUERY_INTERVAL: Duration = Duration::from_millis(300);
 /// Limit on the transfer of the listing's changes, after a majority has answered.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(2);
-pub(super) const UNAVAILABLE: RequestError =
+pub(crate) const UNAVAILABLE: RequestError =
     RequestError::Refused { reason: RefusalReason::Unavailable, retry_after: Duration::from_secs(1) };
 
 #[derive(Default)]
@@ -74,7 +74,8 @@ impl Catalog {
     pub(super) async fn synchronize_with_interval(&self, query_interval: Duration) -> Result<bool, RequestError> {
         let queried_at = UptimeSample::read_current();
         let (revision, cluster_time) = self.wait_for_answer(self.query_committed_revision(query_interval)).await?;
-        let is_current = |state: &State| state.summary.is_some_and(|own| own.revision >= revision);
+        let is_current =
+            |state: &State| !state.has_local_expiries && state.summary.is_some_and(|own| own.revision >= revision);
         let is_synchronized =
             tokio::time::timeout(TRANSFER_TIMEOUT, self.0.state.subscribe().wait_for(is_current)).await.is_ok();
         if let Some(cluster_time) = cluster_time.filter(|_| is_synchronized) {

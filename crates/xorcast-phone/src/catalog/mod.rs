@@ -25,6 +25,7 @@ use xorcast_proto::{ListedClip, ListedFile, ListingRevision, ListingSummary, Pie
 
 use self::confirmation::ConfirmationRecord;
 use self::currency::Currency;
+pub(crate) use self::currency::UNAVAILABLE;
 pub use self::events::{CatalogEvent, CatalogEvents};
 pub(crate) use self::names::is_extension_of;
 use self::posters::PosterRequests;
@@ -67,6 +68,8 @@ struct State {
     summary: Option<ListingSummary>,
     /// A revision that a majority has confirmed since the start. No earlier listing replaces `listing`.
     committed_revision: Option<ListingRevision>,
+    /// See [`Catalog::has_local_expiries`].
+    has_local_expiries: bool,
     is_fill_allowed: bool,
     is_stopped: bool,
 }

@@ -71,7 +71,12 @@ impl Catalog {
         };
         self.0.state.send_if_modified(|state| {
             let is_match = !state.is_newer_than(summary) && state.listing.compute_digest() == summary.digest;
-            is_match && state.summary.replace(summary) != Some(summary)
+            let is_changed = is_match && (state.summary != Some(summary) || state.has_local_expiries);
+            if is_changed {
+                state.summary = Some(summary);
+                state.has_local_expiries = false;
+            }
+            is_changed
         });
         self.0.replicas.send_modify(|replicas| replicas.set_summary(replica, summary));
     }
@@ -181,7 +186,9 @@ impl State {
     }
 
     fn is_replaceable_by(&self, summary: ListingSummary) -> bool {
-        self.get_min_revision().is_some_and(|revision| revision <= summary.revision)
+        // A replica without a majority still lists the expired clips.
+        let needs_majority = self.has_local_expiries && self.committed_revision.is_none();
+        !needs_majority && self.get_min_revision().is_some_and(|revision| revision <= summary.revision)
     }
 
     fn get_min_revision(&self) -> Option<ListingRevision> {

@@ -55,7 +55,16 @@ impl VersionReader {
         let key = VersionKey { clip_hash: self.version.clip_hash, content: Some(self.version.content) };
         let (mut damaged_copies, mut has_requested) = (Vec::new(), false);
         loop {
-            let error = match self.data.read_bytes(range.clone(), CHUNK_BYTES).await {
+            let is_damaged_copy = |data: &VersionData| damaged_copies.iter().any(|copy| data.shares_buffer_with(copy));
+            let result = tokio::select! {
+                biased;
+                result = self.data.read_bytes(range.clone(), CHUNK_BYTES) => result,
+                substitute = self.context.registry.wait_for_substitute(key, &self.data, is_damaged_copy), if !self.data.has_byte(range.start) => {
+                    self.data = substitute;
+                    continue;
+                }
+            };
+            let error = match result {
                 Ok(chunk) => return Ok(chunk),
                 Err(error) => error,
             };

@@ -3,7 +3,7 @@
 //! | Path below the base URL | Serves |
 //! | --- | --- |
 //! | `/clips/{id}` | The current version. HTTP requests share its open download, or else cost one admission each. |
-//! | `/versions/{hash}-{content}/{file}` | A version that the phone holds or is downloading. |
+//! | `/versions/{hash}-{content}/{file}` | A version that the app holds or is downloading. |
 //! | `/catalog/versions/{hash}-{content}/{file}` | A listed version. The first read requests it, and pins it. |
 //! | `/streams/{id}` | The events of a new request, which pins its version until the client disconnects. |
 //! | `POST /prefetch/{id}`; `POST` to a version with `?position_s=` | A prefetch; the report of a seek. |
@@ -14,6 +14,7 @@
 //! which can instead be sent as a bearer token. A web page also needs an allowed origin.
 
 mod access;
+mod authorization;
 mod body;
 mod catalog;
 mod hints;

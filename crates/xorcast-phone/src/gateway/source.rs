@@ -102,6 +102,7 @@ impl RouteContext {
             return (request, true);
         }
         let request = self.source.request_clip(clip_id, false).0;
+        request.owner.assign_to_gateway();
         requests.insert(clip_id.to_owned(), Arc::downgrade(&request));
         (request, false)
     }

@@ -4,6 +4,7 @@ use hyper::http::request::Parts;
 use hyper::{Method, StatusCode};
 use xorcast_proto::{MediaType, hls_archive};
 
+use super::authorization::{authorize_read, build_outdated_error};
 use super::body::VersionReader;
 use super::pins::{Pin, PinKind};
 use super::response::{HttpError, Response, build_empty_response, build_response_head};
@@ -41,7 +42,10 @@ pub(super) async fn serve_version(
     let find_pin = |kind| context.pins.find_pin(kind, key).filter(|_| kind == PinKind::Version || !is_catalog_url);
     let pin = stream_kind.into_iter().chain([PinKind::Version, PinKind::Retained]).find_map(find_pin);
     let reader = match pin {
-        Some(pin) => context.open_pinned_reader(pin),
+        Some(pin) => {
+            authorize_read(context, key, &pin.version, Some(&pin), is_catalog_url).await?;
+            context.open_pinned_reader(pin)
+        }
         None if is_catalog_url => {
             let catalog = context.source.get_catalog().ok_or_else(build_outdated_error)?;
             let (clip_id, version) = catalog.find_listed_version(key).ok_or_else(build_outdated_error)?;
@@ -65,7 +69,11 @@ pub(super) async fn serve_version(
                 open_listed_version(context, request, key, clip_id).await?
             }
         }
-        None => open_held_version(context, key)?,
+        None => {
+            let reader = open_held_version(context, key)?;
+            authorize_read(context, key, &reader.version, None, is_catalog_url).await?;
+            reader
+        }
     };
     match reader.version.media_type {
         MediaType::HlsPlaylist => hls::serve_file(context, request, reader, file_path).await,
@@ -125,8 +133,4 @@ async fn open_listed_version(
         return Ok(context.open_reader(version, data));
     }
     Ok(context.open_pinned_reader(Pin { kind: PinKind::Version, clip_id, version, data }))
-}
-
-fn build_outdated_error() -> HttpError {
-    HttpError::new(StatusCode::NOT_FOUND, "this clip version has been replaced or taken down; read the catalog again")
 }

@@ -7,6 +7,8 @@ use std::time::Duration;
 use xorcast_phone_core::{Buffer, ClipVersion};
 use xorcast_proto::{Rendition, SourceBytes};
 
+use super::owner::Owner;
+
 /// A whole clip that matches its published hash. Its storage is freed when the last clone is dropped and the phone
 /// no longer offers the clip to peers.
 #[derive(Clone, Debug)]
@@ -18,6 +20,7 @@ pub struct Clip {
     pub url: String,
     pub(crate) buffer: Arc<dyn Buffer>,
     pub(crate) duration: Option<Duration>,
+    pub(super) _owner: Arc<Owner>,
 }
 
 impl Clip {

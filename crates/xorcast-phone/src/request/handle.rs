@@ -9,6 +9,7 @@ use xorcast_phone_core::{AcceptedClip, BookingState, ClipVersion, DownloadError}
 use xorcast_proto::{RequestSerial, SourceBytes};
 
 use super::clip::Clip;
+use super::owner::Owner;
 use crate::Confirmation;
 use crate::buffer::read_buffer;
 use crate::error::RequestError;
@@ -55,6 +56,11 @@ pub(crate) struct RequestState {
 }
 
 impl RequestState {
+    /// Returns the verified part of an open request's file that contains `offset`.
+    pub fn find_readable_range(&self, offset: u64) -> Option<&Range<u64>> {
+        self.readable_ranges.iter().chain(&self.seek_ranges).find(|range| range.contains(&offset))
+    }
+
     /// Returns the error of a play whose latest admission has been refused.
     pub fn get_booking_refusal(&self) -> Option<RequestError> {
         let BookingState::Refused { reason, retry_after } = self.booking else { return None };
@@ -72,6 +78,7 @@ impl RequestState {
 pub(crate) struct RequestHandle {
     pub serial: RequestSerial,
     pub state: watch::Receiver<RequestState>,
+    pub owner: Arc<Owner>,
     pub(super) gateway_url: Arc<str>,
     pub(super) control: Option<Weak<dyn RequestControl>>,
 }
@@ -119,8 +126,7 @@ impl RequestHandle {
         let find_readable_end = |state: &RequestState| match &state.result {
             Some(result) => Some(result.clone().map(|clip| (clip.buffer, clip.version.size_bytes))),
             None => {
-                let mut ranges = state.readable_ranges.iter().chain(&state.seek_ranges);
-                let readable = ranges.find(|readable| readable.contains(&range.start))?;
+                let readable = state.find_readable_range(range.start)?;
                 Some(Ok((state.acceptance.as_ref()?.buffer.clone(), readable.end)))
             }
         };

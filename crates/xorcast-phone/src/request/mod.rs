@@ -3,6 +3,7 @@
 mod clip;
 mod clip_request;
 mod handle;
+mod owner;
 mod publisher;
 mod registry;
 mod stream;

@@ -8,6 +8,7 @@ use xorcast_proto::{RequestSerial, SourceBytes};
 
 use super::clip_request::ClipRequest;
 use super::handle::{RequestControl, RequestHandle, RequestState};
+use super::owner::Owner;
 use super::registry::Registry;
 use crate::Confirmation;
 use crate::error::RequestError;
@@ -16,6 +17,7 @@ use crate::error::RequestError;
 pub struct RequestPublisher {
     state: watch::Sender<RequestState>,
     registry: Arc<Registry>,
+    owner: Arc<Owner>,
 }
 
 impl RequestPublisher {
@@ -26,9 +28,16 @@ impl RequestPublisher {
         control: Option<Weak<dyn RequestControl>>,
     ) -> (Self, ClipRequest) {
         let (sender, state) = watch::channel(RequestState::default());
-        let request = Arc::new(RequestHandle { serial, state, gateway_url: registry.gateway_url.clone(), control });
+        let owner = Arc::new(Owner::default());
+        let request = Arc::new(RequestHandle {
+            serial,
+            state,
+            owner: owner.clone(),
+            gateway_url: registry.gateway_url.clone(),
+            control,
+        });
         registry.register_request(&request);
-        (Self { state: sender, registry }, ClipRequest(request))
+        (Self { state: sender, registry, owner }, ClipRequest(request))
     }
 
     /// Returns whether the request has ended.
@@ -51,7 +60,12 @@ impl RequestPublisher {
             RequestEvent::Completed(clip) => {
                 let rendition = self.state.borrow().acceptance.as_ref().map(|accepted| accepted.rendition);
                 let duration = self.state.borrow().get_duration();
-                let clip = self.registry.register_clip(clip, rendition.unwrap_or_default(), duration);
+                let clip = self.registry.register_owned_clip(
+                    clip,
+                    rendition.unwrap_or_default(),
+                    duration,
+                    self.owner.clone(),
+                );
                 self.state.send_modify(|state| state.result = Some(Ok(clip)));
             }
             RequestEvent::Refused { reason, retry_after } => {
@@ -64,6 +78,7 @@ impl RequestPublisher {
 
     pub(crate) fn publish_offline_acceptance(&self, accepted: AcceptedClip, confirmation: Confirmation) {
         self.state.send_modify(|state| (state.acceptance, state.confirmation) = (Some(accepted), Some(confirmation)));
+        self.registry.new_sources.send_replace(());
     }
 
     /// Accepts and completes an offline play in one step, so that no reader takes its manifest for a download's.
@@ -75,7 +90,7 @@ impl RequestPublisher {
     ) {
         let duration = accepted.manifest.payload.playback.as_ref().map(|playback| playback.duration);
         let completed = CompletedClip { clip: accepted.clip, buffer: accepted.buffer.clone(), source_bytes };
-        let clip = self.registry.register_clip(completed, accepted.rendition, duration);
+        let clip = self.registry.register_owned_clip(completed, accepted.rendition, duration, self.owner.clone());
         self.state.send_modify(|state| {
             (state.acceptance, state.confirmation, state.result) = (Some(accepted), Some(confirmation), Some(Ok(clip)));
         });

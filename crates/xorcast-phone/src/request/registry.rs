@@ -5,11 +5,13 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use xorcast_phone_core::{Buffer, ClipVersion, CompletedClip, DownloadError};
+use tokio::sync::watch;
+use xorcast_phone_core::{BookingState, Buffer, ClipVersion, CompletedClip, DownloadError};
 use xorcast_proto::{Hash, Rendition};
 
 use super::clip::Clip;
 use super::handle::{RequestHandle, RequestState};
+use super::owner::Owner;
 use crate::buffer::read_buffer;
 use crate::error::RequestError;
 use crate::urls::{VersionKey, format_version_url};
@@ -32,6 +34,13 @@ impl VersionData {
             }
             Self::Request(request) => request.read_bytes(range, max_bytes).await,
         }
+    }
+
+    /// Returns whether a read at `offset` waits for no download.
+    pub fn has_byte(&self, offset: u64) -> bool {
+        let Self::Request(request) = self else { return true };
+        let state = request.state.borrow();
+        state.result.is_some() || state.find_readable_range(offset).is_some()
     }
 
     pub fn get_duration(&self) -> Option<Duration> {
@@ -66,8 +75,11 @@ impl VersionData {
 
     /// An offline play has no deadline, so it precedes only a failed request and a play that has lost its booking.
     fn rank_as_source(&self) -> impl Ord + use<> {
-        let is_offline = matches!(self, Self::Request(request) if request.state.borrow().confirmation.is_some());
-        (self.get_error().is_none(), !self.has_booking_refusal(), !is_offline)
+        (self.get_error().is_none(), !self.has_booking_refusal(), !self.is_offline_play())
+    }
+
+    fn is_offline_play(&self) -> bool {
+        matches!(self, Self::Request(request) if request.state.borrow().confirmation.is_some())
     }
 
     pub fn has_booking_refusal(&self) -> bool {
@@ -80,26 +92,53 @@ impl VersionData {
     }
 }
 
-/// A version, its bytes and its duration.
-type CompletedEntry = (ClipVersion, Weak<dyn Buffer>, Option<Duration>);
+struct CompletedEntry {
+    version: ClipVersion,
+    buffer: Weak<dyn Buffer>,
+    duration: Option<Duration>,
+    /// Those of each request that has completed with `buffer`.
+    owners: Vec<Weak<Owner>>,
+}
 
 pub struct Registry {
     pub(crate) gateway_url: Arc<str>,
     completed_clips: Mutex<Vec<CompletedEntry>>,
     requests: Mutex<Vec<Weak<RequestHandle>>>,
+    /// Changes when a clip has completed, or an offline play has been accepted.
+    pub(super) new_sources: watch::Sender<()>,
 }
 
 impl Registry {
     pub(crate) fn new(gateway_url: String) -> Self {
-        Self { gateway_url: gateway_url.into(), completed_clips: Mutex::default(), requests: Mutex::default() }
+        Self {
+            gateway_url: gateway_url.into(),
+            completed_clips: Mutex::default(),
+            requests: Mutex::default(),
+            new_sources: watch::Sender::default(),
+        }
     }
 
-    /// The gateway serves the clip at its `url` for as long as its buffer exists.
+    /// The gateway serves the clip at its `url` for as long as the result exists.
     pub fn register_clip(&self, clip: CompletedClip, rendition: Rendition, duration: Option<Duration>) -> Clip {
+        self.register_owned_clip(clip, rendition, duration, Arc::default())
+    }
+
+    pub(super) fn register_owned_clip(
+        &self,
+        clip: CompletedClip,
+        rendition: Rendition,
+        duration: Option<Duration>,
+        owner: Arc<Owner>,
+    ) -> Clip {
         let CompletedClip { clip: version, buffer, source_bytes } = clip;
-        let (entry, mut clips) = ((version, Arc::downgrade(&buffer), duration), self.completed_clips.lock());
-        clips.retain(|(other, buffer, _)| buffer.strong_count() > 0 && !(*other == version && buffer.ptr_eq(&entry.1)));
+        let mut entry =
+            CompletedEntry { version, buffer: Arc::downgrade(&buffer), duration, owners: vec![Arc::downgrade(&owner)] };
+        let mut clips = self.completed_clips.lock();
+        clips.retain(|other| other.buffer.strong_count() > 0);
+        let same_copies = clips.extract_if(.., |other| other.version == version && other.buffer.ptr_eq(&entry.buffer));
+        entry.owners.extend(same_copies.flat_map(|other| other.owners).filter(|owner| owner.strong_count() > 0));
         clips.push(entry);
+        self.new_sources.send_replace(());
         Clip {
             version,
             rendition,
@@ -107,6 +146,7 @@ impl Registry {
             url: format_version_url(&self.gateway_url, &version),
             buffer,
             duration,
+            _owner: owner,
         }
     }
 
@@ -118,6 +158,46 @@ impl Registry {
 
     pub(crate) fn has_whole_clip(&self, clip_hash: Hash) -> bool {
         !self.list_completed_clips(VersionKey { clip_hash, content: None }).is_empty()
+    }
+
+    /// Returns whether the app holds an accepted request or a completed clip of the version, or a player still reads one.
+    pub(crate) fn is_held_by_app(&self, key: VersionKey) -> bool {
+        let is_app_request = |(_, data): &(ClipVersion, VersionData)| {
+            matches!(data, VersionData::Request(request) if request.owner.is_app()) && data.get_error().is_none()
+        };
+        if self.list_data(key).iter().any(is_app_request) {
+            return true;
+        }
+        let clips = self.completed_clips.lock();
+        let owners = clips.iter().filter(|entry| key.matches(&entry.version)).flat_map(|entry| &entry.owners);
+        owners.filter_map(Weak::upgrade).any(|owner| owner.is_app())
+    }
+
+    /// Waits until `data` is a play without a booking, and returns a whole clip or an offline play to read instead.
+    /// Such a play fetches nothing while it is paused, and it never fails.
+    pub(crate) async fn wait_for_substitute(
+        &self,
+        key: VersionKey,
+        data: &VersionData,
+        is_damaged: impl Fn(&VersionData) -> bool,
+    ) -> VersionData {
+        let VersionData::Request(request) = data else { return std::future::pending().await };
+        let mut new_sources = self.new_sources.subscribe();
+        let is_substitute = |other: &VersionData| match other.is_complete() {
+            true => !is_damaged(other),
+            false => other.is_downloading() && other.is_offline_play(),
+        };
+        let is_released = |state: &RequestState| state.result.is_none() && state.booking == BookingState::Released;
+        loop {
+            if request.wait_for_state(|state| is_released(state).then_some(Ok(()))).await.is_err() {
+                return std::future::pending().await;
+            }
+            new_sources.mark_unchanged();
+            if let Some(substitute) = self.list_data(key).into_iter().map(|(_, other)| other).rfind(is_substitute) {
+                return substitute;
+            }
+            _ = new_sources.changed().await;
+        }
     }
 
     /// Prefers a whole clip to a request that has not failed, and that to a failed one.
@@ -141,11 +221,9 @@ impl Registry {
     /// The last copy is the one that was verified most recently.
     fn list_completed_clips(&self, key: VersionKey) -> Vec<(ClipVersion, VersionData)> {
         let clips = self.completed_clips.lock();
-        let candidates = clips.iter().filter(|(version, ..)| key.matches(version));
+        let candidates = clips.iter().filter(|entry| key.matches(&entry.version));
         candidates
-            .filter_map(|(version, buffer, duration)| {
-                Some((*version, VersionData::Buffer(buffer.upgrade()?, *duration)))
-            })
+            .filter_map(|entry| Some((entry.version, VersionData::Buffer(entry.buffer.upgrade()?, entry.duration))))
             .collect()
     }
 }

@@ -12,7 +12,7 @@ use xorcast_phone::Phone;
 use super::*;
 
 /// Forwards connections to `target`, and closes them while `is_link_up` is `false`.
-async fn start_proxy(target: String, is_link_up: watch::Receiver<bool>) -> Result<SocketAddr> {
+pub async fn start_proxy(target: String, is_link_up: watch::Receiver<bool>) -> Result<SocketAddr> {
     let listener = TcpListener::bind("127.0.0.1:0").await?;
     let address = listener.local_addr()?;
     tokio::spawn(async move {
@@ -256,5 +256,43 @@ async fn listed_url_of_a_segmented_clip_does_not_join_the_download_of_its_old_en
     for response in [old_response, new_response] {
         assert!(response.bytes().await? == generate_clip("0", 0).content);
     }
+    Ok(())
+}
+
+/// journal/bugs/unchecked-version-urls.md
+#[tokio::test]
+async fn only_what_the_app_holds_is_served_without_a_majority_or_after_an_embargo() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let cluster = start_cluster(3).await?;
+    let (mut options, is_link_up) = (cluster.build_app_options(PHONE, 0), watch::Sender::new(true));
+    for replica in &mut options.cluster.coordinators {
+        replica.phone_address = start_proxy(replica.phone_address.to_string(), is_link_up.subscribe()).await?.into();
+    }
+    let phone = Phone::start(options.clone()).await?;
+    phone.set_consent(true).await?;
+    cluster.operator.start_match().await?;
+    assert!(phone.get_catalog().wait_until_synchronized(TIMEOUT).await);
+    let held_clip = phone.fetch_clip("0", TIMEOUT).await?;
+    let released_url = phone.fetch_clip("1", TIMEOUT).await?.url;
+    let pinned_url = phone.get_catalog().find_clip("2").unwrap().url;
+    build_loopback_client().get(&pinned_url).send().await?.error_for_status()?.bytes().await?;
+    let urls = [&held_clip.url, &released_url, &pinned_url, &pinned_url.replace("/catalog/", "/")];
+    let reads = urls.map(|url| ("GET", url.as_str()));
+    assert_eq!(fetch_statuses(&reads).await?, [200; 4]);
+
+    is_link_up.send_replace(false);
+    wait_until("the disconnection", TIMEOUT, async || Ok(phone.get_status().connected_replica_count == 0)).await?;
+    assert_eq!(fetch_statuses(&reads).await?, [200, 503, 503, 503]);
+
+    // Unlike a takedown, an embargo does not delete the copies that the phone offers to peers.
+    for clip_id in ["0", "1", "2"] {
+        let mut command = tokio::process::Command::new(XORCAST);
+        command.args(["clip", "update", clip_id, "--available-from", "2099-01-01T00:00Z"]);
+        assert!(command.current_dir(cluster.get_directory()).output().await?.status.success());
+    }
+    is_link_up.send_replace(true);
+    phone.update_credentials(options.cluster, options.token)?;
+    wait_until("the new listing", TIMEOUT, async || Ok(phone.get_catalog().list_clips().is_empty())).await?;
+    assert_eq!(fetch_statuses(&reads).await?, [200, 404, 404, 404]);
     Ok(())
 }

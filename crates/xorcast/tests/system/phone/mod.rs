@@ -6,6 +6,7 @@ mod channels;
 mod current_version;
 #[cfg(target_os = "linux")]
 mod damaged_copies;
+mod expiries;
 mod fill_changes;
 pub mod network_change;
 mod offline_plays;
