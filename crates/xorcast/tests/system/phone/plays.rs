@@ -1,5 +1,6 @@
 //! Pauses, resumptions, jumps and refusals of plays, through the library, the gateway and the console.
 
+use std::cell::OnceCell;
 use std::time::Instant;
 
 use xorcast_harness::{PhoneOptions, ProcessKind, wait_until};
@@ -63,7 +64,8 @@ async fn read_position(stream: &ClipStream, position_s: u64) -> Result<(), Reque
 }
 
 #[tokio::test]
-async fn library_resumes_and_jumps_in_its_version_after_a_replacement_and_is_refused_after_a_takedown() -> Result<()> {
+async fn library_resumes_and_jumps_in_its_version_after_a_replacement_and_a_takedown_and_is_refused_after_the_match()
+-> Result<()> {
     let _permit = acquire_cluster_permit().await;
     let cluster = start_venue(SLOW_ORIGIN_MBIT_S).await?;
     let phone = start_app(&cluster).await?;
@@ -82,8 +84,14 @@ async fn library_resumes_and_jumps_in_its_version_after_a_replacement_and_is_ref
     stream.pause();
     cluster.operator.api.take_down_clips(&[CLIP_ID.to_owned()]).await?;
     wait_for_open_requests(&cluster, 0).await?;
+    stream.resume(Duration::from_secs(200)).await?;
+    read_position(&stream, 200).await?;
+
+    stream.pause();
+    wait_for_open_requests(&cluster, 0).await?;
+    cluster.operator.api.set_phase(xorcast_api::Phase::Closed).await?;
     for result in [stream.resume(Duration::from_secs(100)).await, read_position(&stream, DURATION_S - 1).await] {
-        assert!(matches!(result, Err(RequestError::Refused { reason: RefusalReason::UnknownClip, .. })), "{result:?}");
+        assert!(matches!(result, Err(RequestError::Refused { reason: RefusalReason::Closed, .. })), "{result:?}");
     }
     Ok(read_position(&stream, 100).await?)
 }
@@ -200,5 +208,27 @@ async fn measure_startup_of_each_interface() -> Result<()> {
         times.sort();
         println!("{name:?}: median {:.1?}, maximum {:.1?}", times[times.len() / 2], times[times.len() - 1]);
     }
+    Ok(())
+}
+
+/// journal/bugs/paused-play-blocks-offline-play.md
+#[tokio::test]
+async fn offline_play_is_readable_beside_a_paused_play_of_its_version() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let cluster = start_venue(SLOW_ORIGIN_MBIT_S).await?;
+    let phone = start_app(&cluster).await?;
+    let paused_stream = phone.play_clip(CLIP_ID, false).wait_for_stream().await?;
+    paused_stream.pause();
+    wait_for_open_requests(&cluster, 0).await?;
+    cluster.operator.api.set_phase(xorcast_api::Phase::Placement).await?;
+    // The origin learns of the phase a moment later.
+    let offline_stream = OnceCell::new();
+    let start_offline_play = async || {
+        let result = phone.play_offline_clip(CLIP_ID, false).wait_for_stream().await;
+        Ok(result.is_ok_and(|stream| offline_stream.set(stream).is_ok()))
+    };
+    wait_until("the offline play", TIMEOUT, start_offline_play).await?;
+    let response = build_loopback_client().get(&offline_stream.get().unwrap().url).send().await?;
+    assert!(tokio::time::timeout(TIMEOUT, response.bytes()).await?? == generate_clip("", 0).content);
     Ok(())
 }
