@@ -41,7 +41,7 @@ fn list_invalid_tokens(cluster: &Cluster, scope: Scope) -> [(Token, TokenError);
 #[tokio::test]
 async fn invalid_tokens_cannot_fill_fetch_or_upload() {
     let cluster = Cluster::start(1).await;
-    let (clip, config) = (cluster.upload_clip(5_000_000).await, &cluster.setup.config);
+    let (clip, config) = (cluster.publish_clip(5_000_000).await, &cluster.setup.config);
     for (token, cause) in list_invalid_tokens(&cluster, Scope::Phone(PHONE)) {
         assert_error_names(
             FillClient::new(config, &token).unwrap().download_pieces(&clip.hash, &[0], None).await,
@@ -76,7 +76,7 @@ async fn phone_token_reaches_no_other_endpoint() {
 #[tokio::test]
 async fn revocation_applies_to_open_and_new_connections() {
     let cluster = Cluster::start(1).await;
-    let (clip, token) = (cluster.upload_clip(1).await, cluster.setup.issue_token(Scope::Phone(PHONE)));
+    let (clip, token) = (cluster.publish_clip(1).await, cluster.setup.issue_token(Scope::Phone(PHONE)));
     let mut fill_client = FillClient::new(&cluster.setup.config, &token).unwrap();
     let mut fetch_client = FetchClient::new(&cluster.setup.config, token.clone()).unwrap();
     fill_client.download_pieces(&clip.hash, &[0], None).await.unwrap();
@@ -94,7 +94,7 @@ async fn revocation_applies_to_open_and_new_connections() {
 #[tokio::test]
 async fn live_fill_needs_a_valid_grant() {
     let cluster = Cluster::start(1).await;
-    let (clip, mut client) = (cluster.upload_clip(1).await, cluster.create_fill_client());
+    let (clip, mut client) = (cluster.publish_clip(1).await, cluster.create_fill_client());
     cluster.set_live_phase().await;
     assert_error_names(client.download_pieces(&clip.hash, &[0], None).await, "needs a grant");
     let key = &cluster.setup.coordinator.signing_key;
@@ -113,7 +113,7 @@ async fn live_fill_needs_a_valid_grant() {
 #[tokio::test]
 async fn stale_replica_cannot_keep_fills_free() {
     let cluster = Cluster::start(1).await;
-    let (clip, mut client) = (cluster.upload_clip(1).await, cluster.create_fill_client());
+    let (clip, mut client) = (cluster.publish_clip(1).await, cluster.create_fill_client());
     cluster.state.lock().unwrap().policies[1..].fill(None);
     wait_until(async || cluster.get_phase(0).await.is_none()).await;
     assert_error_names(client.download_pieces(&clip.hash, &[0], None).await, "coordinator majority");

@@ -53,6 +53,18 @@ pub struct TestClip {
 }
 
 impl TestClip {
+    fn describe_file(&self, index: u32) -> OriginClip {
+        OriginClip {
+            clip_id: format!("clip-{index}"),
+            content: ContentId(index),
+            encoding_hash: self.hash,
+            size_bytes: self.manifest.size_bytes,
+            forecast_weight: 1.0,
+            is_embargoed: false,
+            expires_at: None,
+        }
+    }
+
     pub fn to_catalog_entry(&self) -> Clip {
         Clip {
             clip_id: format_hash(&self.hash),
@@ -175,14 +187,13 @@ impl Cluster {
 
     /// Gives `clips` the content IDs 0, 1, and so on.
     pub fn set_catalog(&self, clips: &[&TestClip]) {
-        let describe_clip = |(clip, index): (&&TestClip, u32)| OriginClip {
-            clip_id: format!("clip-{index}"),
-            content: ContentId(index),
-            encoding_hash: clip.hash,
-            size_bytes: clip.manifest.size_bytes,
-            forecast_weight: 1.0,
-        };
-        self.state.lock().unwrap().catalog = clips.iter().zip(0..).map(describe_clip).collect();
+        self.state.lock().unwrap().catalog =
+            clips.iter().zip(0..).map(|(clip, index)| clip.describe_file(index)).collect();
+    }
+
+    pub fn add_to_catalog(&self, clip: &TestClip) {
+        let catalog = &mut self.state.lock().unwrap().catalog;
+        catalog.push(clip.describe_file(catalog.len() as u32));
     }
 
     pub fn launch_origin(&mut self, index: usize) {
@@ -246,6 +257,13 @@ impl Cluster {
 
     pub async fn upload_clip(&self, size_bytes: usize) -> TestClip {
         self.upload_playable_clip(size_bytes, None).await
+    }
+
+    /// Also adds the clip to the catalog, which a fill needs.
+    pub async fn publish_clip(&self, size_bytes: usize) -> TestClip {
+        let clip = self.upload_clip(size_bytes).await;
+        self.add_to_catalog(&clip);
+        clip
     }
 
     pub async fn upload_playable_clip(&self, size_bytes: usize, playback: Option<Playback>) -> TestClip {

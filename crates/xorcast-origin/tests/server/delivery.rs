@@ -23,7 +23,7 @@ pub fn format_fill_path(encoding_hash: &Hash, pieces: &[PieceIndex]) -> String {
 async fn fill_returns_every_piece_of_the_code_outside_the_cap() {
     let cluster = Cluster::start(1).await;
     for size_bytes in [1, 384, 385, 400_000] {
-        let clip = cluster.upload_clip(size_bytes).await;
+        let clip = cluster.publish_clip(size_bytes).await;
         let pieces: Vec<_> = (0..clip.manifest.code_piece_count as PieceIndex).rev().collect();
         let verified = cluster.create_fill_client().download_pieces(&clip.hash, &pieces, None).await.unwrap();
         assert!(verified == clip.encode_pieces(&pieces), "size_bytes {size_bytes}");
@@ -35,7 +35,7 @@ async fn fill_returns_every_piece_of_the_code_outside_the_cap() {
 #[tokio::test]
 async fn fill_pauses_within_a_response_and_resumes() {
     let cluster = Cluster::start(1).await;
-    let (clip, pieces) = (cluster.upload_clip(400_000).await, Vec::from_iter(0..1000));
+    let (clip, pieces) = (cluster.publish_clip(400_000).await, Vec::from_iter(0..1000));
     let (is_paused, has_started) = (Arc::new(AtomicBool::new(true)), AtomicBool::new(false));
     let flag = is_paused.clone();
     let condition = move || has_started.swap(true, Ordering::Relaxed) && flag.load(Ordering::Relaxed);
@@ -51,7 +51,7 @@ async fn fill_pauses_within_a_response_and_resumes() {
 async fn fill_that_is_always_paused_still_completes() {
     let cluster = Cluster::start(1).await;
     let (clip, mut client) =
-        (cluster.upload_clip(5000).await, cluster.create_fill_client().with_pause_condition(|| true));
+        (cluster.publish_clip(5000).await, cluster.create_fill_client().with_pause_condition(|| true));
     let download = tokio::time::timeout(Duration::from_secs(60), client.download_pieces(&clip.hash, &[3], None));
     assert!(download.await.expect("the fill starves").unwrap() == clip.encode_pieces(&[3]));
 }
@@ -61,7 +61,7 @@ async fn fill_that_is_always_paused_still_completes() {
 #[should_panic(expected = "known bug: the open response of a paused fill still takes the link")]
 async fn origin_sends_nothing_further_to_a_paused_fill() {
     let cluster = Cluster::start(1).await;
-    let (clip, pieces) = (cluster.upload_clip(100_000).await, Vec::from_iter(0..100));
+    let (clip, pieces) = (cluster.publish_clip(100_000).await, Vec::from_iter(0..100));
     cluster.set_live_phase().await;
     let grant = FillGrant { phone: PHONE, byte_count: 100 * 384, expires_at: get_timestamp() + 2 * TIMEOUT };
     let grant = cluster.setup.coordinator.signing_key.sign(grant);
@@ -82,7 +82,7 @@ async fn origin_sends_nothing_further_to_a_paused_fill() {
 #[tokio::test]
 async fn fill_response_is_immutable_and_equal_at_every_origin() {
     let cluster = Cluster::start(2).await;
-    let (clip, mut bodies) = (cluster.upload_clip(5000).await, Vec::new());
+    let (clip, mut bodies) = (cluster.publish_clip(5000).await, Vec::new());
     for origin_index in 0..2 {
         let url = cluster.format_url(origin_index, &format_fill_path(&clip.hash, &[3, 40]));
         let response = cluster.create_http_client(Scope::Phone(PHONE)).get(url).send().await.unwrap();
@@ -95,7 +95,7 @@ async fn fill_response_is_immutable_and_equal_at_every_origin() {
 #[tokio::test]
 async fn one_fill_has_pieces_of_several_clips() {
     let cluster = Cluster::start(1).await;
-    let clips = [cluster.upload_clip(5000).await, cluster.upload_clip(6000).await];
+    let clips = [cluster.publish_clip(5000).await, cluster.publish_clip(6000).await];
     let parts = [
         FillPart { encoding_hash: &clips[0].hash, pieces: &[3, 40] },
         FillPart { encoding_hash: &clips[1].hash, pieces: &[7] },
@@ -107,7 +107,7 @@ async fn one_fill_has_pieces_of_several_clips() {
 #[tokio::test]
 async fn malformed_fill_paths_get_client_errors() {
     let cluster = Cluster::start(1).await;
-    let (clip, client) = (cluster.upload_clip(1).await, cluster.create_http_client(Scope::Phone(PHONE)));
+    let (clip, client) = (cluster.publish_clip(1).await, cluster.create_http_client(Scope::Phone(PHONE)));
     let part = FillPart { encoding_hash: &clip.hash, pieces: &[0] };
     for (path, expected_status) in [
         (format_parts_path(&[part; MAX_FILL_PARTS + 1]), 400),
@@ -130,7 +130,7 @@ async fn malformed_fill_paths_get_client_errors() {
 #[tokio::test]
 async fn live_fills_and_fetches_share_the_cap() {
     let cluster = Cluster::start(1).await;
-    let (clip, pieces) = (cluster.upload_clip(1_000_000).await, Vec::from_iter(1000..4000));
+    let (clip, pieces) = (cluster.publish_clip(1_000_000).await, Vec::from_iter(1000..4000));
     cluster.set_live_phase().await;
     let grant = FillGrant { phone: PHONE, byte_count: 3000 * 384, expires_at: get_timestamp() + TIMEOUT };
     let (grant, mut client) = (cluster.setup.coordinator.signing_key.sign(grant), cluster.create_fill_client());
@@ -154,7 +154,7 @@ async fn live_fills_and_fetches_share_the_cap() {
 #[tokio::test]
 async fn live_fill_of_a_phone_that_reaches_only_one_origin_completes() {
     let cluster = Cluster::start(2).await;
-    let (clip, pieces) = (cluster.upload_clip(100_000).await, [1, 300, 900]);
+    let (clip, pieces) = (cluster.publish_clip(100_000).await, [1, 300, 900]);
     cluster.set_live_phase().await;
     cluster.assert_pieces_are_served(0, &clip, &pieces).await;
     let grant = FillGrant { phone: PHONE, byte_count: 100_000, expires_at: get_timestamp() + 2 * TIMEOUT };
@@ -176,7 +176,7 @@ async fn live_fill_of_a_phone_that_reaches_only_one_origin_completes() {
 #[tokio::test]
 async fn second_origin_serves_while_the_first_is_down_and_after_its_restart() {
     let mut cluster = Cluster::start(2).await;
-    let (clip, pieces) = (cluster.upload_clip(100_000).await, [1, 300, 900]);
+    let (clip, pieces) = (cluster.publish_clip(100_000).await, [1, 300, 900]);
     cluster.assert_pieces_are_served(0, &clip, &pieces).await;
     cluster.stop_origin(0).await;
     let mut client = cluster.create_fetch_client();

@@ -16,7 +16,7 @@ use crate::delivery::format_fill_path;
 /// responses have exceeded the cap.
 async fn is_cap_exceeded_after(end_placement: impl AsyncFnOnce(&Cluster)) -> bool {
     let cluster = Cluster::start(1).await;
-    let (clip, pieces) = (cluster.upload_clip(1_000_000).await, Vec::from_iter(0..2500));
+    let (clip, pieces) = (cluster.publish_clip(1_000_000).await, Vec::from_iter(0..2500));
     let url = cluster.format_url(0, &format_fill_path(&clip.hash, &pieces));
     let mut responses = Vec::new();
     for _ in 0..24 {
@@ -49,7 +49,7 @@ async fn fills_from_the_placement_end_or_stay_under_the_cap_without_the_replicas
 #[tokio::test]
 async fn fills_in_the_placement_keep_to_the_link_rate_outside_the_cap() {
     let mut cluster = Cluster::start(1).await;
-    let (clip, pieces) = (cluster.upload_clip(1_000_000).await, Vec::from_iter(0..2500));
+    let (clip, pieces) = (cluster.publish_clip(1_000_000).await, Vec::from_iter(0..2500));
     cluster.stop_origin(0).await;
     let options = xorcast_origin::OriginOptions { link_mbit_s: Some(16.0), ..cluster.build_options(0) };
     let _origin = xorcast_origin::OriginServer::start(options).unwrap();
@@ -65,7 +65,7 @@ async fn fills_in_the_placement_keep_to_the_link_rate_outside_the_cap() {
 #[tokio::test]
 async fn open_fill_completes_without_the_replicas() {
     let cluster = Cluster::start(1).await;
-    let (clip, pieces) = (cluster.upload_clip(1_000_000).await, Vec::from_iter(0..2500));
+    let (clip, pieces) = (cluster.publish_clip(1_000_000).await, Vec::from_iter(0..2500));
     let url = cluster.format_url(0, &format_fill_path(&clip.hash, &pieces));
     let response = cluster.create_http_client(Scope::Phone(PHONE)).get(url).send().await.unwrap();
     cluster.state.lock().unwrap().policies[1..].fill(None);
@@ -76,7 +76,7 @@ async fn open_fill_completes_without_the_replicas() {
 #[tokio::test]
 async fn fills_in_the_placement_yield_to_rescues() {
     let cluster = Cluster::start(1).await;
-    let (clip, pieces) = (cluster.upload_clip(1_000_000).await, Vec::from_iter(0..2500));
+    let (clip, pieces) = (cluster.publish_clip(1_000_000).await, Vec::from_iter(0..2500));
     // These take the whole cap of 1 MB/s for 15 s.
     let rescues = join_all((0..16).map(|_| cluster.fetch_pieces(0, &clip, &pieces)));
     let fills = async {
@@ -95,7 +95,7 @@ async fn fills_in_the_placement_yield_to_rescues() {
 #[tokio::test]
 async fn fill_that_rescues_starve_times_out_and_succeeds_after_them() {
     let cluster = Cluster::start(1).await;
-    let (clip, pieces) = (cluster.upload_clip(1_000_000).await, Vec::from_iter(0..2500));
+    let (clip, pieces) = (cluster.publish_clip(1_000_000).await, Vec::from_iter(0..2500));
     let mut client = cluster.create_fill_client();
     let repeat_rescue = async |_| loop {
         cluster.fetch_pieces(0, &clip, &pieces).await.unwrap();
@@ -120,7 +120,7 @@ async fn fill_that_rescues_starve_times_out_and_succeeds_after_them() {
 #[tokio::test]
 async fn fill_completes_beside_a_rescue_that_is_not_read() {
     let cluster = Cluster::start(1).await;
-    let (clip, pieces) = (cluster.upload_clip(1_000_000).await, Vec::from_iter(0..2500));
+    let (clip, pieces) = (cluster.publish_clip(1_000_000).await, Vec::from_iter(0..2500));
     let (config, token) = (&cluster.setup.config, cluster.setup.issue_token(Scope::Phone(PHONE)));
     let connector = Connector::for_phone(config, ServerRole::Origin, token).unwrap();
     let (_reader, mut writer) = connector.connect(&config.origins[0].fetch_address, MAX_RESPONSE_BYTES).await.unwrap();

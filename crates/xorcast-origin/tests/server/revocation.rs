@@ -16,7 +16,7 @@ use crate::cluster::*;
 async fn start_slow_cluster() -> (Cluster, TestClip) {
     let venue = VenueParameters { geometry: GEOMETRY, origin_mbit_s: 0.1, ..VenueParameters::reference(50) };
     let cluster = Cluster::start_venue(venue, 1).await;
-    let clip = cluster.upload_clip(300_000).await;
+    let clip = cluster.publish_clip(300_000).await;
     cluster.set_live_phase().await;
     (cluster, clip)
 }

@@ -25,6 +25,7 @@ async fn every_piece_is_fetched_and_filled() {
     for size_bytes in [1200, 100_001] {
         let playback = create_playback(GEOMETRY, size_bytes);
         let clip = cluster.upload_playable_clip(size_bytes as usize, playback.clone()).await;
+        cluster.add_to_catalog(&clip);
         assert_eq!(clip.manifest, build_manifest(&clip.content, GEOMETRY, playback).unwrap());
         let pieces = Vec::from_iter((0..clip.manifest.code_piece_count as PieceIndex).rev());
         cluster.assert_pieces_are_served(0, &clip, &pieces[..20]).await;

@@ -70,7 +70,7 @@ async fn damaged_clip_is_never_served_and_is_repaired_from_another_origin() {
 #[tokio::test]
 async fn damage_to_an_open_clip_is_never_served_and_is_repaired() {
     let cluster = Cluster::start(2).await;
-    let (clip, mut client) = (cluster.upload_clip(100_000).await, cluster.create_fill_client());
+    let (clip, mut client) = (cluster.publish_clip(100_000).await, cluster.create_fill_client());
     let damage_piece_129 = || {
         let file = fs::File::options().write(true).open(cluster.get_clip_path(0, &clip)).unwrap();
         file.write_all_at(b"damage", 49_700).unwrap();
@@ -88,7 +88,7 @@ async fn damage_to_an_open_clip_is_never_served_and_is_repaired() {
 #[tokio::test]
 async fn damage_late_in_a_fill_aborts_the_response() {
     let cluster = Cluster::start(1).await;
-    let (clip, mut client) = (cluster.upload_clip(100_000).await, cluster.create_fill_client());
+    let (clip, mut client) = (cluster.publish_clip(100_000).await, cluster.create_fill_client());
     let pieces = Vec::from_iter(0..260);
     client.download_pieces(&clip.hash, &pieces, None).await.unwrap();
     let file = fs::File::options().write(true).open(cluster.get_clip_path(0, &clip)).unwrap();
