@@ -11,6 +11,7 @@ use axum::extract::{Path, State};
 use axum::http::{Extensions, HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures_util::TryStreamExt;
+use futures_util::future::join_all;
 use xorcast_api::Phase;
 use xorcast_coding::format_hash;
 use xorcast_net::{ConnectionClass, get_timestamp};
@@ -23,8 +24,9 @@ use xorcast_proto::Hash;
 use crate::context::Context;
 use crate::fill::{BodyContent, load_body, parse_parts};
 use crate::http_error::{HttpError, parse_path_hash};
-use crate::offline::{is_offline_play, require_no_match};
+use crate::offline::{get_download_purpose, is_offline_play, require_no_match};
 use crate::paced_socket::{get_connection, pace_socket};
+use crate::serving::{DownloadPurpose, authorize_download, build_unknown_catalog_error};
 
 /// A CDN may reuse a permission for this many seconds.
 const MAX_PERMISSION_AGE_S: u64 = 10;
@@ -50,38 +52,40 @@ pub async fn issue_authorizations(
     if is_offline_play(&headers) && context.access.get_phase().is_none() {
         return Err(HttpError::for_unknown_phase());
     }
-    let catalog = context.surveyor.read_current_catalog().await.ok_or_else(|| {
-        HttpError::new(
-            StatusCode::SERVICE_UNAVAILABLE,
-            "the origin cannot read the catalog from a coordinator majority",
-        )
-    })?;
+    context.surveyor.read_current_catalog().await.ok_or_else(build_unknown_catalog_error)?;
     if is_offline_play(&headers) {
         require_no_match(&context)?;
     } else if context.access.get_phase().ok_or_else(HttpError::for_unknown_phase)? != Phase::Placement {
         return Err(HttpError::new(StatusCode::FORBIDDEN, "a fill needs a grant outside the placement phase"));
     }
     let now_s = get_unix_seconds();
-    let listed_hashes = encoding_hashes.into_iter().filter(|hash| catalog.has_clip(hash));
+    let decide = async |hash| authorize_download(&context, get_download_purpose(&headers), &hash).await.map(|_| hash);
+    // The refused hashes share one further read of the catalog.
+    let served_hashes = join_all(encoding_hashes.into_iter().map(decide)).await.into_iter().flatten();
     let authorize = |hash| (format_hash(&hash), FillAuthorization::new(hash, now_s).sign(&context.signing_key));
-    let authorizations = listed_hashes.map(authorize).collect();
+    let authorizations = served_hashes.map(authorize).collect();
     let answer = Authorizations { key_id: format_key_id(&context.signing_key), authorizations };
     Ok(([(header::CACHE_CONTROL, "no-store")], Json(answer)).into_response())
 }
 
-/// Returns the seconds until the request's authorization expires.
-fn check_authorization(context: &Context, encoding_hash: Hash, headers: &HeaderMap) -> Result<u64, HttpError> {
+/// Returns the seconds for which the request's authorization stays valid.
+async fn check_authorization(context: &Context, encoding_hash: Hash, headers: &HeaderMap) -> Result<u64, HttpError> {
     let refuse = |cause: &str| HttpError::new(StatusCode::FORBIDDEN, cause);
     let text = headers.get(AUTHORIZATION_HEADER).and_then(|value| value.to_str().ok());
     let text = text.ok_or_else(|| refuse("the request has no header Xorcast-Fill-Authorization"))?;
     let authorization = FillAuthorization::verify(text, encoding_hash, &context.config.trust.origin_key)
         .ok_or_else(|| refuse("the authorization is not valid for this clip version"))?;
-    if !context.surveyor.catalog.borrow().as_ref().is_some_and(|catalog| catalog.has_clip(&encoding_hash)) {
-        return Err(refuse("the clip version is not in the catalog"));
-    }
+    let validity = match authorize_download(context, DownloadPurpose::Fill, &encoding_hash).await {
+        Ok(validity) => validity,
+        // A cache's check takes any status but 401 and 403 for a fault.
+        Err(error) if error.status == StatusCode::NOT_FOUND => {
+            return Err(refuse("the clip version is not in the catalog"));
+        }
+        Err(error) => return Err(error),
+    };
     match authorization.expires_at_s.saturating_sub(get_unix_seconds()) {
         0 => Err(refuse("the authorization has expired")),
-        remaining_s => Ok(remaining_s),
+        remaining_s => Ok(remaining_s.min(validity.as_secs())),
     }
 }
 
@@ -91,7 +95,8 @@ pub async fn get_permission(
     headers: HeaderMap,
 ) -> Result<Response, HttpError> {
     // A cache counts whole seconds.
-    let remaining_s = check_authorization(&context, parse_path_hash(&encoding_hash)?, &headers)? - 1;
+    let remaining_s =
+        check_authorization(&context, parse_path_hash(&encoding_hash)?, &headers).await?.saturating_sub(1);
     let cache_control = format!("max-age={}", remaining_s.min(MAX_PERMISSION_AGE_S));
     Ok(([(header::CACHE_CONTROL, cache_control.as_str()), (header::VARY, AUTHORIZATION_HEADER)], "ok\n")
         .into_response())
@@ -103,7 +108,7 @@ pub async fn get_object(
     headers: HeaderMap,
     extensions: Extensions,
 ) -> Result<Response, HttpError> {
-    check_authorization(&context, parse_path_hash(&encoding_hash)?, &headers)?;
+    check_authorization(&context, parse_path_hash(&encoding_hash)?, &headers).await?;
     if key_id != format_key_id(&context.signing_key) {
         return Err(HttpError::new(StatusCode::NOT_FOUND, "this origin signs with another key than the path names"));
     }

@@ -35,12 +35,11 @@ struct Absences {
 impl Absences {
     /// Returns the clips of `stored` that every catalog of the last `retention` has omitted.
     fn record_catalog(&mut self, catalog: &Catalog, stored: &FxHashSet<Hash>, retention: Duration) -> Vec<Hash> {
-        let &Catalog { ref clips, requested_at } = catalog;
+        let &Catalog { ref clips, requested_at, is_cluster_new, .. } = catalog;
         let has_gap =
             self.last_requested_at.replace(requested_at).is_some_and(|last| requested_at - last > MAX_CATALOG_GAP);
         let referenced = FxHashSet::from_iter(clips.iter().map(|clip| clip.encoding_hash));
-        // An empty catalog can be that of a cluster that awaits a restore from its backup.
-        let unreferenced = if clips.is_empty() { FxHashSet::default() } else { stored - &referenced };
+        let unreferenced = if is_cluster_new { FxHashSet::default() } else { stored - &referenced };
         // A catalog says nothing about a later upload.
         self.unreferenced_since.retain(|hash, since| *since > requested_at || !has_gap && unreferenced.contains(hash));
         let is_expired = |hash: &Hash| {
@@ -102,11 +101,34 @@ mod tests {
     fn interval_without_a_catalog_restarts_the_retention_time() {
         let (start, stored, mut absences) = (Instant::now(), FxHashSet::from_iter([[1; 32]]), Absences::default());
         let (clip_id, content) = ("other".to_owned(), ContentId(0));
-        let clips = [OriginClip { clip_id, content, encoding_hash: [2; 32], size_bytes: 1, forecast_weight: 1.0 }];
+        let clip = OriginClip {
+            clip_id,
+            content,
+            encoding_hash: [2; 32],
+            size_bytes: 1,
+            forecast_weight: 1.0,
+            is_embargoed: false,
+            expires_at: None,
+        };
         let is_expired = |&minute: &u64| {
-            let catalog = Catalog { clips: clips.clone().into(), requested_at: start + Duration::from_mins(minute) };
+            let catalog = Catalog::new(vec![clip.clone()], start + Duration::from_mins(minute), ContentId(1));
             !absences.record_catalog(&catalog, &stored, Duration::from_hours(2)).is_empty()
         };
         assert_eq!((0..100).chain(200..400).find(is_expired), Some(320));
+    }
+
+    /// journal/bugs/empty-catalog-keeps-removed-clips.md
+    #[test]
+    fn empty_catalog_expires_files_unless_the_cluster_has_never_published_one() {
+        for (next_content, expected_minute) in [(ContentId(0), None), (ContentId(1), Some(120))] {
+            let start = Instant::now();
+            let stored = FxHashSet::from_iter([[1; 32]]);
+            let mut absences = Absences::default();
+            let is_expired = |&minute: &u64| {
+                let catalog = Catalog::new(Vec::new(), start + Duration::from_mins(minute), next_content);
+                !absences.record_catalog(&catalog, &stored, Duration::from_hours(2)).is_empty()
+            };
+            assert_eq!((0..400).find(is_expired), expected_minute);
+        }
     }
 }

@@ -25,10 +25,11 @@ use crate::clip::StoredClip;
 use crate::codeword::Purpose;
 use crate::context::Context;
 use crate::http_error::{HttpError, parse_path_hash};
-use crate::offline::{find_current_clip, is_offline_play, require_no_match};
+use crate::offline::{get_download_purpose, is_offline_play, require_no_match};
 use crate::paced_socket::{get_connection, pace_socket};
 use crate::pacer::{Command, PacedConnection};
 use crate::run_blocking;
+use crate::serving::authorize_download;
 
 /// Upper bound on a response's status line and headers.
 pub const HTTP_HEADER_BYTES: usize = 200;
@@ -46,8 +47,8 @@ pub async fn get_fill(
         .ok_or_else(|| HttpError::new(StatusCode::NOT_FOUND, "expected pieces, signature or digests after the hash"))?;
     let capped_fill = authorize_fill(&context, &headers)?;
     let parts = parse_parts(&encoding_hashes, &piece_lists, get_max_fill_pieces(context.config.venue.geometry))?;
-    for (encoding_hash, _) in parts.iter().filter(|_| is_offline_play(&headers)) {
-        find_current_clip(&context, |clip| clip.encoding_hash == *encoding_hash)?;
+    for (encoding_hash, _) in &parts {
+        authorize_download(&context, get_download_purpose(&headers), encoding_hash).await?;
     }
     let content =
         BodyContent { has_digests: resource == FillResource::Digests, has_pieces: resource == FillResource::Pieces };

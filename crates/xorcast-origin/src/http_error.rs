@@ -20,7 +20,7 @@ pub fn parse_path_hash(segment: &str) -> Result<Hash, HttpError> {
 }
 
 pub struct HttpError {
-    status: StatusCode,
+    pub status: StatusCode,
     message: String,
     code: Option<ErrorCode>,
 }

@@ -39,6 +39,7 @@ mod recovery_index;
 mod region;
 mod retained_clips;
 mod server;
+mod serving;
 mod state_file;
 mod store;
 mod store_error;

@@ -32,7 +32,7 @@ pub async fn repair_store(context: Arc<Context>) {
     let (mut surveys, mut failure_count) = (context.surveyor.survey.subscribe(), 0);
     loop {
         let survey = wait_for_survey(&mut surveys, RETRY_INTERVAL).await;
-        let (task_context, catalog) = (context.clone(), context.surveyor.catalog.borrow().clone());
+        let (task_context, catalog) = (context.clone(), context.surveyor.get_catalog(Duration::MAX));
         let catalog = catalog.expect("a survey follows a catalog");
         let collect_garbage = move || {
             let Context { collector, library, archive, .. } = &*task_context;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode};
-use xorcast_api::{OriginClip, Phase};
+use xorcast_api::Phase;
 use xorcast_origin_client::protocol::OFFLINE_PLAY_HEADER;
 use xorcast_proto::ContentId;
 use xorcast_proto::cbor::encode_cbor;
@@ -16,6 +16,7 @@ use xorcast_proto::cbor::encode_cbor;
 use crate::codeword::Purpose;
 use crate::context::Context;
 use crate::http_error::HttpError;
+use crate::serving::{DownloadPurpose, authorize_download, build_unknown_catalog_error, build_withdrawal_error};
 
 /// After this long, the origin uses its last catalog.
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(1);
@@ -24,18 +25,15 @@ pub fn is_offline_play(headers: &HeaderMap) -> bool {
     headers.contains_key(OFFLINE_PLAY_HEADER)
 }
 
+pub fn get_download_purpose(headers: &HeaderMap) -> DownloadPurpose {
+    if is_offline_play(headers) { DownloadPurpose::OfflinePlay } else { DownloadPurpose::Fill }
+}
+
 pub fn require_no_match(context: &Context) -> Result<(), HttpError> {
     match context.access.get_last_phase().ok_or_else(HttpError::for_unknown_phase)? {
         Phase::Live => Err(HttpError::new(StatusCode::FORBIDDEN, "a download needs an admission during a match")),
         Phase::Placement | Phase::Closed => Ok(()),
     }
-}
-
-/// Returns the file of the last catalog that satisfies `predicate`.
-pub fn find_current_clip(context: &Context, predicate: impl Fn(&OriginClip) -> bool) -> Result<OriginClip, HttpError> {
-    let catalog = context.surveyor.catalog.borrow();
-    let clip = catalog.iter().flat_map(|catalog| &*catalog.clips).find(|clip| predicate(clip)).cloned();
-    clip.ok_or_else(|| HttpError::new(StatusCode::NOT_FOUND, "the clip version has been replaced or taken down"))
 }
 
 /// Returns the signed manifest in CBOR.
@@ -49,7 +47,10 @@ pub async fn get_manifest(
     if context.access.get_phase().is_some() {
         _ = tokio::time::timeout(CATALOG_TIMEOUT, context.surveyor.read_current_catalog()).await;
     }
-    let encoding_hash = find_current_clip(&context, |clip| clip.content == ContentId(content))?.encoding_hash;
+    let catalog = context.surveyor.get_catalog(Duration::MAX).ok_or_else(build_unknown_catalog_error)?;
+    let clip = catalog.clips.iter().find(|clip| clip.content == ContentId(content));
+    let encoding_hash = clip.ok_or_else(build_withdrawal_error)?.encoding_hash;
+    authorize_download(&context, DownloadPurpose::OfflinePlay, &encoding_hash).await?;
     let clip = context.library.load_pieces(encoding_hash, &[], Purpose::Fill).await?;
     Ok(encode_cbor(&context.signing_key.sign(clip.file.manifest.clone())))
 }

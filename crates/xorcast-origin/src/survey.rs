@@ -25,7 +25,7 @@ pub async fn follow_catalog(context: Arc<Context>, api: ApiClient) {
 }
 
 async fn limit_catalog_wait(surveyor: &Surveyor) {
-    if timeout(FIRST_CATALOG_TIMEOUT, surveyor.catalog.subscribe().wait_for(Option::is_some)).await.is_err() {
+    if timeout(FIRST_CATALOG_TIMEOUT, surveyor.wait_for_first_catalog()).await.is_err() {
         surveyor.is_caught_up.send_replace(true);
     }
 }
@@ -39,7 +39,8 @@ async fn read_catalogs(Context { surveyor, library, .. }: &Context, api: ApiClie
             Ok(mut clips) => {
                 is_failing = false;
                 clips.sort_by(|a, b| b.forecast_weight.total_cmp(&a.forecast_weight).then(b.content.cmp(&a.content)));
-                surveyor.catalog.send_replace(Some(Catalog { clips: clips.into(), requested_at }));
+                let next_content = *surveyor.next_content.borrow();
+                surveyor.set_catalog(Catalog::new(clips, requested_at, next_content));
                 library.inventory.change_signal.notify_one();
                 _ = timeout(CATALOG_INTERVAL, surveyor.publication_signal.notified()).await;
             }
@@ -59,7 +60,7 @@ pub async fn survey_store(context: Arc<Context>, mark_ns: i128) {
     let Context { surveyor, library, metrics, .. } = &*context;
     loop {
         _ = timeout(SURVEY_INTERVAL, library.inventory.change_signal.notified()).await;
-        let Some(catalog) = surveyor.catalog.borrow().clone() else { continue };
+        let Some(catalog) = surveyor.get_catalog(Duration::MAX) else { continue };
         let (library, previous) = (library.clone(), surveyor.get_survey());
         let is_start_complete = previous.as_ref().is_some_and(|previous| previous.is_start_complete);
         let mark_ns = if is_start_complete { i128::MAX } else { mark_ns };
@@ -118,8 +119,12 @@ pub async fn report_to_replica(context: Arc<Context>, origin_index: u8, api: Api
             false => Default::default(),
         };
         match api.send_origin_report(&OriginReport { origin_index, missing_contents, channel_rates }).await {
-            Ok(answer) if next_content.replace(answer) != Some(answer) => surveyor.publication_signal.notify_one(),
-            Ok(_) => {}
+            Ok(answer) => {
+                surveyor.next_content.send_replace(answer);
+                if next_content.replace(answer) != Some(answer) {
+                    surveyor.publication_signal.notify_one();
+                }
+            }
             Err(error) => tracing::debug!(%error, "cannot report to a replica"),
         }
     }

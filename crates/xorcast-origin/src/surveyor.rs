@@ -19,11 +19,26 @@ pub struct Catalog {
     pub clips: Arc<[OriginClip]>,
     /// `clips` reflects every write that a majority had committed by this time.
     pub requested_at: Instant,
+    /// The cluster has never published a clip, so it can be a new one that awaits a restore from its backup.
+    pub is_cluster_new: bool,
+    /// The indexes of `clips`, in the order of their encoding hashes.
+    indexes_by_hash: Arc<[usize]>,
 }
 
 impl Catalog {
-    pub fn has_clip(&self, encoding_hash: &Hash) -> bool {
-        self.clips.iter().any(|clip| clip.encoding_hash == *encoding_hash)
+    /// `next_content` is the ID of the next file that the cluster publishes.
+    pub fn new(clips: Vec<OriginClip>, requested_at: Instant, next_content: ContentId) -> Self {
+        let mut indexes = Vec::from_iter(0..clips.len());
+        indexes.sort_unstable_by_key(|&index| clips[index].encoding_hash);
+        let is_cluster_new = clips.is_empty() && next_content == ContentId(0);
+        Self { clips: clips.into(), requested_at, is_cluster_new, indexes_by_hash: indexes.into() }
+    }
+
+    /// Several clips can have the same file.
+    pub fn list_clips_with_hash(&self, encoding_hash: &Hash) -> impl Iterator<Item = &OriginClip> {
+        let start = self.indexes_by_hash.partition_point(|&index| self.clips[index].encoding_hash < *encoding_hash);
+        let clips = self.indexes_by_hash[start..].iter().map(|&index| &self.clips[index]);
+        clips.take_while(move |clip| clip.encoding_hash == *encoding_hash)
     }
 }
 
@@ -49,7 +64,9 @@ pub struct Surveyor {
     pub survey: watch::Sender<Option<Arc<Survey>>>,
     /// The first read of the catalog has failed, or every missing clip has been copied or tried.
     pub is_caught_up: watch::Sender<bool>,
-    pub catalog: watch::Sender<Option<Catalog>>,
+    catalog: watch::Sender<Option<Catalog>>,
+    /// The ID of the cluster's next file, according to the replica that has answered a report last.
+    pub next_content: watch::Sender<ContentId>,
     /// The files outside the catalog that only other origins hold. `None` until those have been asked.
     pub missing_retained_count: watch::Sender<Option<usize>>,
     pub publication_signal: Notify,
@@ -58,6 +75,19 @@ pub struct Surveyor {
 impl Surveyor {
     pub fn get_survey(&self) -> Option<Arc<Survey>> {
         self.survey.borrow().clone()
+    }
+
+    pub fn set_catalog(&self, catalog: Catalog) {
+        self.catalog.send_replace(Some(catalog));
+    }
+
+    /// Returns the latest catalog, if it reflects every write that is older than `max_age`.
+    pub fn get_catalog(&self, max_age: Duration) -> Option<Catalog> {
+        self.catalog.borrow().clone().filter(|catalog| catalog.requested_at.elapsed() <= max_age)
+    }
+
+    pub async fn wait_for_first_catalog(&self) {
+        drop(self.catalog.subscribe().wait_for(Option::is_some).await);
     }
 
     /// Returns a catalog that reflects every write before this call, or `None` after a timeout.
@@ -82,7 +112,7 @@ impl Surveyor {
     /// Returns why the origin is not ready, unless it holds every clip.
     pub fn check_completeness(&self) -> Result<(), String> {
         let survey = self.get_survey().ok_or("the origin has not read the catalog yet")?;
-        if self.catalog.borrow().as_ref().is_some_and(|catalog| catalog.requested_at.elapsed() > MAX_CATALOG_AGE) {
+        if self.get_catalog(MAX_CATALOG_AGE).is_none() {
             return Err(format!("no majority of the replicas has sent the catalog for {MAX_CATALOG_AGE:?}"));
         }
         match (&survey.missing[..], survey.unverified.len()) {

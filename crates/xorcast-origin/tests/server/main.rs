@@ -17,4 +17,5 @@ mod publishing;
 mod recovery;
 mod revocation;
 mod segments;
+mod serving;
 mod storage;
