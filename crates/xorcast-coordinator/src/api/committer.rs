@@ -10,7 +10,7 @@ use axum::http::request::Parts;
 use xorcast_api::server::parse_stated_revision;
 use xorcast_api::{BatchPart, ErrorCode};
 use xorcast_control::{Command, CommandError, Response, WriteConditions, WriteId, validate_command};
-use xorcast_net::{BaseRevision, get_timestamp};
+use xorcast_net::BaseRevision;
 
 use super::audit::{AuditEntry, describe_command};
 use super::body::ReceivedBody;
@@ -116,7 +116,7 @@ impl Committer {
         describe_command(&command)
             .into_iter()
             .for_each(|text| self.audit_entry.describe_request(prefix.clone() + &text));
-        let conditions = WriteConditions { proposed_at: get_timestamp(), ..self.conditions.clone() };
+        let conditions = WriteConditions { proposed_at: self.context.health.get_min_time(), ..self.conditions.clone() };
         let (conditions, command) = (Box::new(conditions), Box::new(command));
         Ok(Command::ApiWrite { base_revision: self.base_revision, conditions, command })
     }
