@@ -2,10 +2,12 @@
 
 use std::io::Cursor;
 
-use image::error::DecodingError;
+use image::error::{DecodingError, ImageFormatHint};
 use image::{DynamicImage, ImageDecoder, ImageError, ImageFormat, ImageReader, ImageResult};
 use xorcast_api::Poster;
 use xorcast_proto::MediaType;
+
+use crate::panic_boundary::contain_panic;
 
 /// Limit on a poster's longer side, because a phone needs 4 bytes per pixel to show it.
 pub const MAX_POSTER_SIDE_PIXELS: u32 = 1920;
@@ -35,6 +37,12 @@ pub fn check_poster(poster: &Poster) -> Result<(), PosterError> {
 
 /// Fails for a truncated image, and before it decodes one that exceeds `max_side_pixels`.
 pub fn decode_poster(data: &[u8], max_side_pixels: Option<u32>) -> ImageResult<DecodedPoster> {
+    contain_panic(|| decode_image(data, max_side_pixels)).unwrap_or_else(|| {
+        Err(ImageError::Decoding(DecodingError::new(ImageFormatHint::Unknown, "the file has made the decoder panic")))
+    })
+}
+
+fn decode_image(data: &[u8], max_side_pixels: Option<u32>) -> ImageResult<DecodedPoster> {
     let (mut reader, mut limits) =
         (ImageReader::new(Cursor::new(data)).with_guessed_format()?, image::Limits::default());
     let media_type = match reader.format() {

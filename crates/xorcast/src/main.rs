@@ -135,6 +135,7 @@ define_subcommands! {
 }
 
 fn main() -> ExitCode {
+    xorcast_validation::install_abort_hook();
     let command_line = CommandLine::parse();
     logging::install_subscriber(command_line.logging);
     xorcast_net::raise_file_limit();
