@@ -7,7 +7,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::value::RawValue;
 use serde_json::{Map, Value};
-use xorcast_proto::Timestamp;
+use xorcast_proto::{MAX_METADATA_BYTES, Timestamp};
 
 /// A time in RFC 3339, or `none`, which removes a clip's time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,6 +63,8 @@ pub struct ClipMetadata(String);
 
 /// A listing adds levels, and JSON parsers limit them, such as to 128.
 const MAX_METADATA_DEPTH: usize = 100;
+/// Limit on the text with its white space and escapes. A parsed value takes up to 32 bytes for each byte of it.
+const MAX_METADATA_TEXT_BYTES: usize = 32 * MAX_METADATA_BYTES;
 /// serde_json's `Value` gives a key with this prefix another meaning.
 const RESERVED_KEY_PREFIX: &str = "$serde_json::private::";
 
@@ -76,6 +78,8 @@ pub enum InvalidMetadata {
     ReservedKey,
     #[error("the metadata has more than {MAX_METADATA_DEPTH} levels")]
     TooDeep,
+    #[error("the metadata has {0} bytes; the limit is {MAX_METADATA_BYTES} as compact JSON")]
+    TooLarge(usize),
 }
 
 impl ClipMetadata {
@@ -99,6 +103,9 @@ impl FromStr for ClipMetadata {
     type Err = InvalidMetadata;
 
     fn from_str(text: &str) -> Result<Self, InvalidMetadata> {
+        if text.len() > MAX_METADATA_TEXT_BYTES {
+            return Err(InvalidMetadata::TooLarge(text.len()));
+        }
         check_json_tokens(serde_json::from_str::<&RawValue>(text)?.get())?;
         Ok(serde_json::from_str::<Map<_, _>>(text)?.into())
     }
@@ -202,6 +209,7 @@ mod tests {
             (r#"{"a": [12345678901234567890123 ]}"#, "12345678901234567890123"),
             (r#"{"a": {"b": 1, "\u0024serde_json::private::RawValue": "[]"}}"#, "reserved"),
             (&deep_text, "100 levels"),
+            (&format!(r#"{{"a":[{}0]}}"#, "0,".repeat(50_000)), "has 100009 bytes"),
             ("[]", "not a JSON object"),
         ] {
             let error = parse_request(text).unwrap_err();

@@ -4,11 +4,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use xorcast_api::{BatchPart, Clip, Forecast};
+use xorcast_api::{BatchPart, Clip, Forecast, Poster, Publication};
 use xorcast_coding::VerifyingKey;
 use xorcast_proto::{ContentId, PhoneId};
 
 use super::VenueState;
+use super::staged_parts::list_details;
 use crate::command::{WriteConditions, WriteId};
 use crate::{ClipVersion, Command, CommandError, CommandLevel, Response};
 
@@ -76,10 +77,24 @@ impl VenueState {
         self.staged_parts.merge_parts(last_part, self.config.revision, last_command, self.command_level)
     }
 
-    /// Fails if `command` would take its batch beyond a limit of the catalog. A proposer checks this at any command
-    /// level, because every replica keeps a rejected entry in its log, and loads it at each start.
+    /// Fails if `command` would take its batch or the catalog beyond a limit on its size. A proposer checks this at any
+    /// command level, because every replica keeps a rejected entry in its log, and loads it at each start.
     pub fn check_write_limits(&self, batch_part: Option<BatchPart>, command: &Command) -> Result<(), CommandError> {
-        self.staged_parts.check_batch_limits(batch_part, command, CommandLevel::SUPPORTED)
+        self.staged_parts.check_batch_limits(batch_part, command, CommandLevel::SUPPORTED)?;
+        let merged = match batch_part {
+            None | Some(BatchPart { part_index: 0, is_last: true, .. }) => None,
+            Some(part) => match part.is_last.then(|| self.merge_batch(part, command)) {
+                Some(Ok(merged)) => Some(merged),
+                // A later part can make room, and the commit reports a missing one.
+                None | Some(Err(_)) => return Ok(()),
+            },
+        };
+        let changes = list_details(merged.as_ref().unwrap_or(command));
+        if changes.is_empty() {
+            return Ok(());
+        }
+        self.catalog.validate_poster_total(changes.iter().copied())?;
+        self.catalog.validate_subtitle_total(changes.into_iter())
     }
 
     /// Returns whether `phone` has a record, but no recorded connection with a valid token.
@@ -138,6 +153,8 @@ impl VenueState {
     ) -> Result<Response, CommandError> {
         self.check_write_conflicts(command, base_revision)?;
         let now = conditions.proposed_at;
+        let reduced_command = self.remove_unneeded_posters(command);
+        let command = reduced_command.as_ref().unwrap_or(command);
         let result = self.catalog.check_availability(command, now).and_then(|()| self.try_apply(command));
         self.write_revisions.record_api_write(command, result.is_err(), self.command_level);
         let Ok(Response::Published(versions)) = result else { return result };
@@ -145,6 +162,25 @@ impl VenueState {
         let describe_version =
             |version: &ClipVersion| self.describe_version(&self.catalog.versions[&version.content].clip_id, version);
         Ok(Response::Clips(versions.iter().map(describe_version).collect()))
+    }
+
+    /// Returns a publication without the generated posters of the clips to which an editor has given one since the
+    /// publisher read the catalog, or `None` if `command` has none.
+    fn remove_unneeded_posters(&self, command: &Command) -> Option<Command> {
+        let Command::Publish(publications) = command else { return None };
+        let is_unneeded = |publication: &Publication| {
+            let stored_poster = self.catalog.clips.get(&publication.clip_id).and_then(|clip| clip.poster.as_ref());
+            publication.details.poster.as_ref().is_some_and(Poster::is_generated)
+                && stored_poster.is_some_and(|(_, poster)| !poster.is_generated())
+        };
+        if self.command_level < CommandLevel::VERSION_0_6 || !publications.iter().any(is_unneeded) {
+            return None;
+        }
+        let mut publications = publications.clone();
+        for publication in publications.iter_mut().filter(|publication| is_unneeded(publication)) {
+            publication.details.poster = None;
+        }
+        Some(Command::Publish(publications))
     }
 
     fn apply_batch(

@@ -331,7 +331,7 @@ impl Catalog {
         manifests.is_some_and(|(current, next)| current.version.manifest.payload != next.payload)
     }
 
-    fn validate_subtitle_total<'a>(
+    pub(super) fn validate_subtitle_total<'a>(
         &'a self,
         changes: impl Iterator<Item = (&'a String, &'a ClipDetails)>,
     ) -> Result<(), CommandError> {
@@ -350,7 +350,7 @@ impl Catalog {
         }
     }
 
-    fn validate_poster_total<'a>(
+    pub(super) fn validate_poster_total<'a>(
         &'a self,
         changes: impl Iterator<Item = (&'a String, &'a ClipDetails)>,
     ) -> Result<(), CommandError> {

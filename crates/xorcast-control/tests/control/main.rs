@@ -7,6 +7,7 @@ mod availability;
 mod batch_forecasts;
 mod catalog;
 mod cell_allocations;
+mod clip_details;
 mod clock_steps;
 mod cluster;
 mod consent;
