@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rayon::prelude::*;
 use xorcast_api::{Clip, ExpectedVersion, Forecast, Overrides};
-use xorcast_proto::{ClipError, Geometry, Hash, MAX_CLIP_COUNT, MAX_TOTAL_POSTER_BYTES};
+use xorcast_proto::{ClipError, Geometry, Hash, MAX_CLIP_COUNT, MAX_TOTAL_POSTER_BYTES, MAX_TOTAL_SUBTITLE_BYTES};
 
 use crate::checked_clip::CheckedClip;
 use crate::{Draft, EditorError, list_similar_id_warnings};
@@ -25,7 +25,35 @@ pub struct Batch {
     pub warnings: Vec<String>,
 }
 
-/// What a check has found in the catalog for one clip. The default stands for a stored clip of any version.
+/// What a command has read of the catalog before its sources, whose transfer can take any time.
+#[derive(Debug, Default)]
+pub struct InitialCatalog {
+    /// These clips must still be in the catalog.
+    pub stored_ids: BTreeSet<String>,
+    /// From [`xorcast_api::ApiClient::list_takedowns`]. The commit undoes no later takedown.
+    pub takedowns: Option<BTreeMap<String, u32>>,
+}
+
+impl InitialCatalog {
+    /// Returns the findings that precede those of `batch`.
+    pub(crate) fn list_findings(&self, batch: &Batch) -> BTreeMap<String, CatalogFinding> {
+        let create_finding = |clip_id: &String| {
+            let taken_down_version =
+                self.takedowns.as_ref().map(|versions| versions.get(clip_id).copied().unwrap_or(0));
+            let expected_version = match self.stored_ids.contains(clip_id) {
+                true => ExpectedVersion::Any,
+                false => ExpectedVersion::TakenDown(taken_down_version?),
+            };
+            Some((
+                clip_id.clone(),
+                CatalogFinding { expected_version, taken_down_version, ..CatalogFinding::default() },
+            ))
+        };
+        batch.findings.keys().filter_map(create_finding).collect()
+    }
+}
+
+/// What a check has found in the catalog for one clip.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct CatalogFinding {
     pub(crate) expected_version: ExpectedVersion,
@@ -104,6 +132,12 @@ impl Batch {
         let posters = clips.iter().filter_map(|clip| clip.details.poster.as_ref());
         poster_bytes += posters.map(|poster| poster.data.len()).sum::<usize>();
         let free_poster_bytes = MAX_TOTAL_POSTER_BYTES.checked_sub(poster_bytes).ok_or(EditorError::PostersTooLarge)?;
+        // The catalog does not list the sizes of the stored subtitles, which the replica adds.
+        let subtitles = clips.iter().flat_map(|clip| clip.details.subtitles.iter().flatten());
+        let subtitle_bytes = subtitles.map(|file| file.text.len()).sum();
+        if subtitle_bytes > MAX_TOTAL_SUBTITLE_BYTES {
+            return Err(EditorError::Limit(ClipError::SubtitlesTooLarge(subtitle_bytes)));
+        }
         let mut warnings: Vec<_> = clips.iter_mut().flat_map(|clip| clip.warnings.drain(..)).collect();
         let republished = clips.iter().filter(|clip| clip.current.is_none() && takedowns.contains_key(&clip.clip_id));
         if let clip_ids @ [_, ..] = &Vec::from_iter(republished.map(|clip| &clip.clip_id))[..] {

@@ -53,6 +53,8 @@ pub enum EditorError {
         "the posters would have more than the limit of {MAX_TOTAL_POSTER_BYTES} bytes in total; use smaller images"
     )]
     PostersTooLarge,
+    #[error(transparent)]
+    Limit(ClipError),
     #[error("the named clips are taken down, but the files of their playlists remain in `clip list`: {0}")]
     FilesRemain(Box<Self>),
     #[error("{} is a DASH manifest; publish an HLS playlist of its segments, as from `ffmpeg -hls_playlist 1`", .0.display())]

@@ -32,7 +32,7 @@ mod take_down;
 mod temporary_file;
 mod validation;
 
-pub use batch::{Batch, CatalogFinding};
+pub use batch::{Batch, CatalogFinding, InitialCatalog};
 pub use checked_clip::count_clip_bytes;
 pub use clip_time::{TimeZone, parse_clip_time};
 pub use dashboard::{DashboardProxy, EDITING_PATH, build_editing_router, build_page_headers};

@@ -1,10 +1,8 @@
 //! A whole publication or update, for the command and for an origin's endpoint.
 
-use std::collections::BTreeSet;
-
 use xorcast_api::{Clip, Forecast};
 
-use crate::{CatalogFinding, Draft, Editor, EditorError};
+use crate::{Draft, Editor, EditorError, InitialCatalog};
 
 /// Each conflict means that another editor's commit has succeeded.
 const MAX_COMMIT_ATTEMPTS: usize = 20;
@@ -20,16 +18,15 @@ pub enum PublicationEvent {
 
 impl Editor {
     /// Checks and commits `drafts`, and again if another editor changes one of their clips during the upload.
-    /// `stored_ids` must be in the catalog.
     pub async fn commit_drafts(
         &self,
         drafts: Vec<Draft>,
         other_weights: &[Forecast],
         allows_type_change: bool,
-        stored_ids: BTreeSet<String>,
+        initial: InitialCatalog,
         on_event: impl Fn(PublicationEvent),
     ) -> Result<Vec<Clip>, EditorError> {
-        self.commit_and_transcode(drafts, other_weights, allows_type_change, stored_ids, on_event, async {}).await
+        self.commit_and_transcode(drafts, other_weights, allows_type_change, initial, on_event, async {}).await
     }
 
     /// Like [`Self::commit_drafts`]. If a low rendition remains to be generated after the commit, this awaits
@@ -39,17 +36,17 @@ impl Editor {
         drafts: Vec<Draft>,
         other_weights: &[Forecast],
         allows_type_change: bool,
-        stored_ids: BTreeSet<String>,
+        initial: InitialCatalog,
         on_event: impl Fn(PublicationEvent),
         transcoding_permit: impl Future,
     ) -> Result<Vec<Clip>, EditorError> {
         use PublicationEvent::{FileProcessed, Notice, StageEnded, StageStarted, Warning};
-        let mut findings = stored_ids.into_iter().map(|clip_id| (clip_id, CatalogFinding::default())).collect();
+        let mut findings = None;
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;
             let mut batch = self.check_drafts(drafts.clone(), allows_type_change).await?;
-            findings = batch.compare_findings(&findings)?;
+            findings = Some(batch.compare_findings(&findings.unwrap_or_else(|| initial.list_findings(&batch)))?);
             if !other_weights.is_empty() {
                 self.add_weights(&mut batch, other_weights)
                     .await

@@ -9,8 +9,8 @@ use anyhow::{anyhow, ensure};
 use indicatif::{DecimalBytes, ProgressBar, ProgressFinish, ProgressStyle};
 use xorcast_api::{Clip, ClipMetadata, ClipTime, Forecast};
 use xorcast_editor::{
-    Draft, Editor, EditorError, LocalCopies, NewClips, PublicationEvent, STANDARD_INPUT, Selection, SubtitleFile,
-    TimeZone, list_similar_id_warnings, parse_clip_time, parse_clock_duration, read_forecasts,
+    Draft, Editor, EditorError, InitialCatalog, LocalCopies, NewClips, PublicationEvent, STANDARD_INPUT, Selection,
+    SubtitleFile, TimeZone, list_similar_id_warnings, parse_clip_time, parse_clock_duration, read_forecasts,
     select_new_clips_with_known_ids, select_stored_clips,
 };
 use xorcast_proto::validate_weight;
@@ -219,7 +219,7 @@ async fn run_action(
                     "warning: `clip update` changes no weight or duration; `clip forecast` and `clip segment` do"
                 );
             }
-            commit_drafts(editor, copies, drafts, &[], false, BTreeSet::new()).await?
+            commit_drafts(editor, copies, drafts, &[], false, InitialCatalog::default()).await?
         }
         Action::Segment { clip_ids, duration } => segment_clips(editor, clip_ids, duration).await?,
         Action::TakeDown { mut clip_ids } => {
@@ -276,6 +276,7 @@ async fn publish_files(
         clip_id.is_some() || !paths.iter().any(|path| path == Path::new(STANDARD_INPUT)),
         "standard input has no name; pass --id"
     );
+    let initial = InitialCatalog { stored_ids, takedowns: Some(editor.api.list_takedowns().await?) };
     let selection = Selection { forecast_weight, duration, ..details.build_selection(clip_id, copies).await? };
     for path in &mut paths {
         copies.fetch_source(path).await?;
@@ -294,7 +295,7 @@ async fn publish_files(
             eprintln!("warning: {} has no weight for {:?}, which gets the default", path.display(), draft.clip_id);
         }
     }
-    commit_drafts(editor, copies, drafts, &other_weights, allow_type_change, stored_ids).await
+    commit_drafts(editor, copies, drafts, &other_weights, allow_type_change, initial).await
 }
 
 /// Shows the warnings and the progress of [`Editor::commit_drafts`].
@@ -304,7 +305,7 @@ async fn commit_drafts(
     drafts: Vec<Draft>,
     other_weights: &[Forecast],
     allows_type_change: bool,
-    stored_ids: BTreeSet<String>,
+    initial: InitialCatalog,
 ) -> anyhow::Result<Vec<Clip>> {
     let progress = RefCell::new(ProgressBar::hidden());
     let show_event = |event| match event {
@@ -316,7 +317,7 @@ async fn commit_drafts(
         PublicationEvent::FileProcessed { size_bytes } => progress.borrow().inc(size_bytes),
         PublicationEvent::StageEnded => progress.borrow().finish_and_clear(),
     };
-    Ok(editor.commit_drafts(drafts, other_weights, allows_type_change, stored_ids, show_event).await?)
+    Ok(editor.commit_drafts(drafts, other_weights, allows_type_change, initial, show_event).await?)
 }
 
 async fn segment_clips(

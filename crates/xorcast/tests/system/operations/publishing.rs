@@ -197,3 +197,15 @@ END
         |result: &Value| (result["clip"]["version"].as_u64(), result["clip"]["low_rendition"].is_object());
     assert_eq!(Vec::from_iter(results.iter().map(summarize_result)), [(Some(1), true); 3], "{results:?}");
 }
+
+#[tokio::test]
+async fn publication_from_a_pipe_does_not_undo_a_takedown_during_the_command() {
+    let script = r#"
+        start_cluster
+        # The first megabyte exceeds the pipe's buffer, so the command is reading when the takedown begins.
+        { head -c 1000000 /dev/zero; xorcast clip take-down goal >&2; } |
+            expect_error 'taken down during the command' xorcast clip publish - --id goal
+        echo "RESULT $(call_api ${replica_urls[0]}/v1/clips)"
+    "#;
+    assert_eq!(list_results(&run_cluster_script(script).await), [json!([])]);
+}
