@@ -1,5 +1,7 @@
 //! An API write that a fault delays does not override the writes that its client has made since.
 
+mod every_route;
+
 use std::time::Duration;
 
 use anyhow::Result;
