@@ -59,12 +59,13 @@ pub async fn set_config(
     mut committer: Committer,
     text: String,
 ) -> JsonResult<u64> {
+    let origin_revision = find_later_origin_revision(&context).await?;
     let current = get_committed_config(&context)?;
     let config = ClusterConfig::parse(&text).map_err(HttpError::for_invalid_input)?;
     let request = ChangeRequest { config, is_repeated: committer.is_repeated(), is_exclusive: query.is_exclusive };
     let (phase, min_revision) = {
         let state = context.venue.read_state();
-        (state.get_phase(), state.get_min_config_revision())
+        (state.get_phase(), state.get_min_config_revision().max(origin_revision.map_or(0, |revision| revision + 1)))
     };
     let next = match plan_config_change(&current, min_revision, request) {
         Ok(ChangePlan::Answer { revision }) => return Ok(Json(revision)),
@@ -110,6 +111,17 @@ pub async fn set_config(
         false => committer.commit_command(command).await?,
     };
     Ok(Json(next.revision))
+}
+
+/// Returns the highest revision that an origin has kept from a discarded history. It ignores every lower one.
+async fn find_later_origin_revision(context: &Context) -> Result<Option<u64>, HttpError> {
+    let revision = context.surveys.origins.lock().list_samples().map(|(_, sample)| sample.config.revision).max();
+    let is_later = |&revision: &u64| revision > context.venue.read_state().get_config().revision;
+    if revision.as_ref().is_some_and(is_later) {
+        // The origin can have got a revision of this history before this replica has applied it.
+        wait_for_commit(context.proposer.commit_barrier()).await?;
+    }
+    Ok(revision.filter(is_later))
 }
 
 /// A server does not answer while it restarts with an earlier change, so it counts as down only after [`RESTART_TIMEOUT`].

@@ -202,6 +202,25 @@ async fn replicas_whose_directories_are_all_absent_begin_no_empty_cluster() {
     .await;
 }
 
+/// See journal/bugs/discarded-state-keeps-origin-config.md.
+#[tokio::test]
+async fn origins_follow_the_first_change_after_all_state_is_discarded() {
+    run_cluster_script(
+        r#"
+        start_hosts
+        xorcast config set origin_mbit_s=80; xorcast config set origin_mbit_s=90
+        check_origins() { for index in 0 1; do timeout 60 bash -c "until cmp cluster.toml hosts/origin-$index/origin-$index/latest-cluster.toml; do sleep 0.2; done"; done; }
+        check_origins
+        for server in ${servers[@]}; do stop_process ${pids[$server]}; done
+        rm -r hosts/coordinator-?/coordinator-? hosts/origin-?/origin-?/archive
+        sed -i 's/^revision = .*/revision = 0/' cluster.toml
+        start_hosts; wait_for_status 'origin 1 has revision 2, and the cluster 0'
+        xorcast config set origin_mbit_s=10 --timeout 60s; check_origins
+        "#,
+    )
+    .await;
+}
+
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn offline_phone_learns_of_its_replicas_moves_from_another_replica() {
