@@ -17,5 +17,5 @@ and a sixth of the seeds grow by a restore. The usual rounds follow, with disk i
 **What it found.** In 1 of the first 24 seeds, the only copy of the membership entry was lost after the others had started Raft. They counted as an active majority, so each restarted replica
 took its floor from them at once, and nobody appended the entry again. A highest log without all voters now precedes that shortcut.
 
-**Limits.** A cluster cannot shrink. If the first replica of a former one-replica cluster returns on an image that also has its old `cluster.toml`, it is a majority by itself, and serves until an origin's archive shows the conflict.
+**Limits.** A cluster cannot shrink. If the first replica of a former one-replica cluster returns on an image that also has its old `cluster.toml`, it [relies on the added replicas' connections](bugs/empty-first-host-stops-grown-cluster.md) to learn that it is no majority.
 The simulation does not roll configurations back.

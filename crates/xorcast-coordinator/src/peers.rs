@@ -50,7 +50,7 @@ pub struct Peers {
     latest_config: watch::Receiver<Arc<ClusterConfig>>,
     connector: Connector,
     /// The latest configuration of a replica that has greeted this one from an address that it does not know yet.
-    greeted_config: Arc<Mutex<Option<Arc<ClusterConfig>>>>,
+    pub greeted_config: Arc<Mutex<Option<Arc<ClusterConfig>>>>,
     /// For each replica, the Raft connections without a request in progress, and the address that they dialed.
     idle_connections: Arc<[Mutex<ConnectionPool>]>,
 }

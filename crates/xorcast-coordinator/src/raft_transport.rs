@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
@@ -11,20 +11,17 @@ use tokio::sync::Notify;
 use xorcast_net::{MessageReader, MessageWriter};
 use xorcast_proto::ReplicaIndex;
 use xorcast_proto::cbor::byte_string;
-use xorcast_raft::{PeerRequest, PeerTransport, RaftNode};
+use xorcast_raft::{PeerRequest, PeerTransport, ProgressTimer, RaftNode};
 
 use crate::peers::{Channel, Connection, IDLE_TIMEOUT, Peers};
 use crate::venue::SharedVenue;
-
-/// The interval of [`Reply::Receiving`], while bytes of a request arrive.
-const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Encode, Decode)]
 struct Request(#[cbor(n(0), with = "byte_string")] Bytes);
 
 #[derive(Encode, Decode)]
 enum Reply {
-    /// More of the request has arrived. This restarts the sender's timeout.
+    /// More of the request has arrived, or the receiver still works on it. This restarts the sender's timeout.
     #[n(0)]
     Receiving,
     #[n(1)]
@@ -34,6 +31,13 @@ enum Reply {
 impl PeerTransport for Peers {
     fn count_replicas(&self) -> usize {
         Peers::count_replicas(self)
+    }
+
+    fn has_added_replicas(&self) -> bool {
+        self.greeted_config
+            .lock()
+            .as_ref()
+            .is_some_and(|config| config.coordinators.len() > Peers::count_replicas(self))
     }
 
     /// Unless it is cancellable, the exchange runs in its own task, so abandoning it does not cost a new TLS handshake.
@@ -103,7 +107,15 @@ pub async fn serve_raft_connection(
 ) -> io::Result<Infallible> {
     loop {
         let Request(request) = receive_request(&mut reader, &mut writer).await?;
-        let response = node.answer_request(source, request).await?;
+        let mut answer = std::pin::pin!(node.answer_request(source, request));
+        let timer = ProgressTimer::start();
+        let response = loop {
+            tokio::select! {
+                biased;
+                response = &mut answer => break response?,
+                () = timer.wait_for_report() => writer.send(&Reply::Receiving).await?,
+            }
+        };
         writer.send(&Reply::Response(response)).await?;
     }
 }
@@ -115,7 +127,7 @@ async fn receive_request(reader: &mut MessageReader, writer: &mut MessageWriter)
         if let Some(request) = reader.take_buffered().map_err(io::Error::other)? {
             return Ok(request);
         }
-        if interval_start.is_some_and(|start| start.elapsed() >= PROGRESS_INTERVAL) {
+        if interval_start.is_some_and(|start| start.elapsed() >= ProgressTimer::INTERVAL) {
             writer.send(&Reply::Receiving).await?;
             interval_start = Some(Instant::now());
         }

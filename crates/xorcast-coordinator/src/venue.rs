@@ -80,6 +80,11 @@ impl Application for SharedVenue {
         }
     }
 
+    /// A phone's report grows with the catalog, and all phones can send theirs at once. Its withdrawals keep their order with it.
+    fn is_bulk(command: &Command) -> bool {
+        matches!(command, Command::RecordPlacement { .. } | Command::WithdrawPieces { .. })
+    }
+
     /// These are frequent during a match, and no staff write waits for their confirmation.
     fn is_routine(command: &Command) -> bool {
         use Command::{Admit, ExpireRequests, RecordAttendance, RecordChannels};

@@ -8,10 +8,10 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
-use xorcast_net::get_timestamp;
 use xorcast_proto::Timestamp;
 
 use crate::election::LEADER_LEASE;
+use crate::runtime::get_timestamp;
 use crate::storage::{LogStore, Raft};
 use crate::types::{Application, Batch};
 

@@ -8,6 +8,8 @@
 //! | `simulation` | all of the above under seeded faults |
 
 mod appender;
+mod backlog;
+mod commit_delay;
 mod confirmation;
 mod confirmation_waits;
 mod election;
@@ -29,7 +31,7 @@ mod term_history;
 mod types;
 
 pub use election::LEADER_LEASE;
-pub use network::{PeerRequest, PeerTransport};
+pub use network::{PeerRequest, PeerTransport, ProgressTimer};
 pub use node::{RaftNode, RaftStatus};
 pub use obstacle::Obstacle;
 pub use proposer::{ProposalQueue, Proposer};

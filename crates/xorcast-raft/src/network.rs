@@ -16,6 +16,7 @@ use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
+use tokio::time::Instant;
 use xorcast_archive::{decode_record, encode_record};
 use xorcast_proto::ReplicaIndex;
 
@@ -28,13 +29,42 @@ use crate::types::{LogId, Snapshot, SnapshotMeta, TypeConfig, Vote, count_payloa
 /// Timeout of a request without log data.
 pub const CONTROL_TIMEOUT: Duration = Duration::from_secs(1);
 /// Timeout of a request that waits for a disk, before the allowance for its size.
-pub const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
+const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The slowest processing of a received request that does not time out. The transfer itself can have any rate.
 const MIN_BYTES_PER_SECOND: f64 = 2e6;
+
+/// The receiver of a request reports progress for this long while it works on the response, whose duration depends on
+/// its disk. A timeout thus shows a lost connection, or a disk that has stopped.
+const MAX_PROCESSING_DURATION: Duration = Duration::from_secs(30);
+
+/// Times the reports of progress that the receiver of a request sends.
+pub struct ProgressTimer {
+    started_at: Instant,
+}
+
+impl ProgressTimer {
+    pub const INTERVAL: Duration = Duration::from_millis(250);
+
+    /// Call when the request has arrived.
+    pub fn start() -> Self {
+        Self { started_at: Instant::now() }
+    }
+
+    /// Completes when the next report is due, if there is one.
+    pub async fn wait_for_report(&self) {
+        match self.started_at.elapsed() < MAX_PROCESSING_DURATION {
+            true => tokio::time::sleep(Self::INTERVAL).await,
+            false => std::future::pending().await,
+        }
+    }
+}
 
 /// Carries requests to [`crate::RaftNode::answer_request`] of other replicas.
 pub trait PeerTransport: Send + Sync + 'static {
     fn count_replicas(&self) -> usize;
+
+    /// Returns whether a replica has connected with a later configuration that has more replicas. A restart follows.
+    fn has_added_replicas(&self) -> bool;
 
     fn send_request(&self, target: ReplicaIndex, request: PeerRequest) -> BoxFuture<'_, io::Result<Bytes>>;
 }
@@ -42,7 +72,7 @@ pub trait PeerTransport: Send + Sync + 'static {
 /// Every request is idempotent.
 pub struct PeerRequest {
     pub bytes: Bytes,
-    /// The request fails after this time without progress of its transfer.
+    /// The request fails after this time without progress of its transfer or a report of the receiver's [`ProgressTimer`].
     pub timeout: Duration,
     /// The transfer must end when its future is dropped. Any other may finish, which keeps its connection usable.
     pub is_cancellable: bool,

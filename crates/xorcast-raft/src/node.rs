@@ -15,6 +15,7 @@ use xorcast_archive::{Generation, Transport};
 use xorcast_proto::ReplicaIndex;
 
 use crate::appender::Appender;
+use crate::commit_delay::CommitDelay;
 use crate::election::{CAMPAIGN_JITTER, HEARTBEAT_INTERVAL, LEADER_LEASE, are_heartbeats_enabled};
 use crate::network::{PeerTransport, RaftNetwork};
 use crate::obstacle::Obstacle;
@@ -45,6 +46,7 @@ pub struct RaftNode<A: Application> {
     pub(crate) files: Arc<dyn FileStore>,
     pub(crate) log_store: LogStore,
     pub(crate) appender: Appender,
+    commit_delay: Mutex<CommitDelay>,
     pub(crate) restore_files: RestoreFiles,
     /// That of the state machine.
     pub(crate) history: Arc<Mutex<TermHistory>>,
@@ -111,6 +113,7 @@ impl<A: Application> RaftNode<A> {
             },
             origins,
             appender: Appender::new(log_store.clone()),
+            commit_delay: Mutex::default(),
             log_store,
             restore_files: RestoreFiles::open(files.clone())?,
             files,
@@ -155,7 +158,7 @@ impl<A: Application> RaftNode<A> {
         tokio::select! {
             error = wait_for_failure(raft) => Err(error),
             result = async { self.monitor_recovery(raft).await?; self.request_restart().await } => result,
-            () = proposals.commit_batches(&self.network, &self.appender, raft, response_slot) => Err(io::Error::other("the proposer has stopped")),
+            () = proposals.commit_batches(&self.network, &self.appender, raft, response_slot, &self.commit_delay) => Err(io::Error::other("the proposer has stopped")),
             never = self.announce_confirmations(raft) => match never {},
             result = trigger_snapshots => result,
             error = self.purge_large_entries(raft) => Err(error),
@@ -173,8 +176,19 @@ impl<A: Application> RaftNode<A> {
         *self.min_archived_snapshot_index.lock() = metrics.last_applied.map(|log_id| log_id.index);
     }
 
+    /// Returns the duration of the log's write in progress, or zero.
     pub fn get_write_duration(&self) -> Duration {
         self.log_store.get_write_duration()
+    }
+
+    /// Returns the duration of the log's last synced write, or of the one in progress if that is longer.
+    pub fn get_sync_duration(&self) -> Duration {
+        self.log_store.get_sync_duration()
+    }
+
+    /// Returns the duration of this replica's last commit, while its commits are too slow for admissions.
+    pub fn find_slow_commit_duration(&self) -> Option<Duration> {
+        self.commit_delay.lock().find_slow_duration()
     }
 
     /// Waits until the application has the state that it had before the restart.

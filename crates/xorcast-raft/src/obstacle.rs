@@ -14,6 +14,8 @@ pub enum Obstacle {
     AbsentOriginAtFirstStart(usize),
     #[error("the log archive of origin {0} is empty, so it cannot replace the answer of an absent replica")]
     EmptyArchive(usize),
+    #[error("waiting for origin {0} to sync its log archive, which replaces the answer of an absent replica")]
+    UnsyncedArchive(usize),
     #[error("conflicting histories: the log archive of origin {0} has writes that the replicas lack")]
     ArchiveConflict(usize),
     #[error("conflicting histories: replica {0} has confirmed writes that other replicas lack")]
@@ -42,6 +44,7 @@ impl Obstacle {
                  start the replicas on their data directories, or run `xorcast restore`"
             ),
             Self::EmptyArchive(_) => "Start all replicas".to_owned(),
+            Self::UnsyncedArchive(index) => format!("Check the disk of origin {index}, or start all replicas"),
             Self::ArchiveConflict(index) => format!(
                 "To keep those writes, stop all replicas, move their data directories away, and run `xorcast restore \
                  --prefer-origin {index}`. To discard them, stop origin {index}, move the subdirectory `archive` of its data \

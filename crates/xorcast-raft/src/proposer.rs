@@ -1,6 +1,6 @@
 //! Batches this replica's commands and offers each batch to every new leader until it is applied locally.
 //!
-//! One batch is in flight, so commands are applied in the order of their submission, and batches grow with the load.
+//! One batch is in flight, so commands are applied in the order of [`crate::backlog`], and batches grow with the load.
 //! A batch costs every replica packets, wakeups and a sync, whatever its size, so batches start a minimum interval apart.
 //! A response comes from this replica's own state machine, so the submitter then reads its own write.
 //! Commands expire, so one that failed during an outage cannot override later ones when the outage ends.
@@ -10,69 +10,64 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use openraft::async_runtime::WatchReceiver;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 use xorcast_archive::encode_record;
-use xorcast_net::get_timestamp;
 use xorcast_proto::ReplicaIndex;
 
 use crate::appender::{Appender, BatchOffer, RETRY_INTERVAL};
+use crate::backlog::{Backlog, MIN_BATCH_INTERVAL, Priority, Proposal, QueuedProposal};
+use crate::commit_delay::CommitDelay;
 use crate::network::{RaftNetwork, Request};
-use crate::runtime::generate_random_u64;
+use crate::runtime::{generate_random_u64, get_timestamp};
 use crate::storage::{FORMAT_VERSION, Raft, ResponseSlot};
 use crate::types::{Application, Batch};
 
-/// A batch ends with the command that exceeds this size.
-const MAX_BATCH_BYTES: usize = 240 << 10;
-/// Limit on the memory of queued commands, and so on the size of one command. Further commands fail at once.
+/// Limit on the memory of the queued bulk commands, on that of the others, and so on the size of one command. Further
+/// commands fail at once.
 const MAX_QUEUED_BYTES: usize = 128 << 20;
 /// What a queued command counts in addition to its encoding.
 const PROPOSAL_OVERHEAD_BYTES: usize = 256;
-/// A command that has waited this long for its batch fails.
-const QUEUE_TIMEOUT: Duration = Duration::from_millis(2500);
 /// The leader discards the commands of a batch that reaches it later than this.
 const BATCH_LIFETIME: Duration = Duration::from_millis(2500);
-/// The least time between the starts of two batches, unless the second is full.
-const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(20);
-/// The same if the second has only deferrable commands.
-const DEFERRABLE_BATCH_INTERVAL: Duration = Duration::from_millis(100);
-
-/// Gets the response, or `None` if it is unknown whether the command takes effect.
-type Completion<R> = Box<dyn FnOnce(Option<R>) + Send>;
-
-enum Proposal<R> {
-    Command { bytes: Bytes, is_deferrable: bool, submitted_at: Instant, completion: Completion<R> },
-    Barrier(oneshot::Sender<()>),
-}
+const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct Proposer<A: Application> {
-    sender: mpsc::UnboundedSender<(Proposal<A::Response>, OwnedSemaphorePermit)>,
+    sender: mpsc::UnboundedSender<QueuedProposal<A::Response>>,
     free_bytes: Arc<Semaphore>,
+    free_bulk_bytes: Arc<Semaphore>,
 }
 
-pub struct ProposalQueue<A: Application>(mpsc::UnboundedReceiver<(Proposal<A::Response>, OwnedSemaphorePermit)>);
+pub struct ProposalQueue<A: Application> {
+    receiver: mpsc::UnboundedReceiver<QueuedProposal<A::Response>>,
+    backlog: Backlog<A::Response>,
+}
 
 impl<A: Application> Proposer<A> {
     pub fn new() -> (Self, ProposalQueue<A>) {
         let (sender, receiver) = mpsc::unbounded_channel();
-        (Self { sender, free_bytes: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)) }, ProposalQueue(receiver))
+        let [free_bytes, free_bulk_bytes] = [MAX_QUEUED_BYTES; 2].map(Semaphore::new).map(Arc::new);
+        (Self { sender, free_bytes, free_bulk_bytes }, ProposalQueue { receiver, backlog: Backlog::new() })
     }
 
     /// Queues `command` without waiting. `completion` must not block.
     pub fn submit_command(&self, command: &A::Command, completion: impl FnOnce(Option<A::Response>) + Send + 'static) {
-        let (bytes, is_deferrable) = (encode_record(command), A::is_deferrable(command));
-        let (submitted_at, completion) = (Instant::now(), Box::new(completion));
-        match self.reserve_bytes(bytes.len()) {
-            Some(permit) => {
-                drop(self.sender.send((Proposal::Command { bytes, is_deferrable, submitted_at, completion }, permit)))
-            }
-            None => completion(None),
-        }
+        let priority = if A::is_bulk(command) {
+            Priority::Bulk
+        } else if A::is_deferrable(command) {
+            Priority::Deferrable
+        } else {
+            Priority::Urgent
+        };
+        self.queue_proposal(
+            Proposal::Command { bytes: encode_record(command), completion: Box::new(completion) },
+            priority,
+        );
     }
 
-    /// Returns the response to `command`, or `None` if its outcome is unknown. Waits for as long as no majority exists.
+    /// Returns the response to `command`, or `None` if its outcome is unknown. Can wait for as long as no majority exists.
     pub async fn commit_command(&self, command: &A::Command) -> Option<A::Response> {
         let (sender, receiver) = oneshot::channel();
         self.submit_command(command, |response| drop(sender.send(response)));
@@ -82,41 +77,56 @@ impl<A: Application> Proposer<A> {
     /// Waits until this replica has applied every command that committed before the call. `None` if the queue is full.
     pub async fn commit_barrier(&self) -> Option<()> {
         let (sender, receiver) = oneshot::channel();
-        self.sender.send((Proposal::Barrier(sender), self.reserve_bytes(0)?)).ok()?;
+        self.queue_proposal(Proposal::Barrier(sender), Priority::Urgent);
         receiver.await.ok()
     }
 
-    fn reserve_bytes(&self, byte_count: usize) -> Option<OwnedSemaphorePermit> {
-        self.free_bytes.clone().try_acquire_many_owned((byte_count + PROPOSAL_OVERHEAD_BYTES).try_into().ok()?).ok()
+    fn queue_proposal(&self, proposal: Proposal<A::Response>, priority: Priority) {
+        let free_bytes = if priority == Priority::Bulk { &self.free_bulk_bytes } else { &self.free_bytes };
+        let byte_count = u32::try_from(proposal.count_bytes() + PROPOSAL_OVERHEAD_BYTES).unwrap_or(u32::MAX);
+        match free_bytes.clone().try_acquire_many_owned(byte_count) {
+            Ok(_permit) => {
+                drop(self.sender.send(QueuedProposal { proposal, priority, submitted_at: Instant::now(), _permit }))
+            }
+            Err(_) => proposal.fail(),
+        }
     }
 }
 
 impl<A: Application> ProposalQueue<A> {
     /// Returns the proposals of the batch after the one that started at `previous_start`, or `None` if the queue has closed.
     async fn receive_batch(&mut self, previous_start: Option<Instant>) -> Option<Vec<Proposal<A::Response>>> {
-        let (mut proposals, mut byte_count, mut interval) = (Vec::new(), 0, DEFERRABLE_BATCH_INTERVAL);
-        let mut next = Some(self.0.recv().await?);
-        while let Some((proposal, _)) = next {
-            if !matches!(proposal, Proposal::Command { is_deferrable: true, .. }) {
-                interval = MIN_BATCH_INTERVAL;
-            }
-            byte_count += if let Proposal::Command { bytes, .. } = &proposal { bytes.len() } else { 0 };
-            proposals.push(proposal);
-            if byte_count >= MAX_BATCH_BYTES {
-                break;
-            }
-            next = self.0.try_recv().ok();
-            if let Some(start) =
-                previous_start.map(|time| time + interval).filter(|&time| next.is_none() && Instant::now() < time)
-            {
-                // Once a command is urgent, further ones need not wake this task.
-                if interval == MIN_BATCH_INTERVAL {
-                    tokio::time::sleep_until(start).await;
-                }
-                next = tokio::time::timeout_at(start, self.0.recv()).await.ok().flatten();
+        loop {
+            self.update_backlog();
+            let Some(interval) = self.backlog.get_batch_interval() else {
+                self.backlog.add_proposal(self.receiver.recv().await?);
+                continue;
+            };
+            let Some(start) = previous_start.map(|time| time + interval).filter(|&time| Instant::now() < time) else {
+                return Some(self.backlog.take_batch());
+            };
+            // Once a command is urgent, further ones need not wake this task.
+            if interval == MIN_BATCH_INTERVAL {
+                tokio::time::sleep_until(start).await;
+            } else if let Ok(proposal) = tokio::time::timeout_at(start, self.receiver.recv()).await {
+                self.backlog.add_proposal(proposal?);
             }
         }
-        Some(proposals)
+    }
+
+    fn update_backlog(&mut self) {
+        while let Ok(proposal) = self.receiver.try_recv() {
+            self.backlog.add_proposal(proposal);
+        }
+        self.backlog.fail_expired_commands();
+    }
+
+    /// A submitter that learnt of its failure only when a slow batch ends would repeat its command after the next has begun.
+    async fn expire_commands(&mut self) -> Infallible {
+        loop {
+            tokio::time::sleep(EXPIRY_CHECK_INTERVAL).await;
+            self.update_backlog();
+        }
     }
 
     pub(crate) async fn commit_batches(
@@ -125,20 +135,19 @@ impl<A: Application> ProposalQueue<A> {
         appender: &Appender,
         raft: &Raft<A>,
         response_slot: ResponseSlot<A::Response>,
+        commit_delay: &Mutex<CommitDelay>,
     ) {
         let proposer_id = generate_random_u64();
         let (mut serial, mut started_at) = (0, None);
         while let Some(proposals) = self.receive_batch(started_at).await {
-            (serial, started_at) = (serial + 1, Some(Instant::now()));
+            let start = Instant::now();
+            (serial, started_at) = (serial + 1, Some(start));
             let mut batch = Batch { proposer_id, serial, commands: Vec::new(), format_version: FORMAT_VERSION };
             let (mut completions, mut barriers) = (Vec::new(), Vec::new());
             for proposal in proposals {
                 match proposal {
                     Proposal::Barrier(sender) => barriers.push(sender),
-                    Proposal::Command { submitted_at, completion, .. } if submitted_at.elapsed() > QUEUE_TIMEOUT => {
-                        completion(None)
-                    }
-                    Proposal::Command { bytes, completion, .. } => {
+                    Proposal::Command { bytes, completion } => {
                         batch.commands.push(bytes);
                         completions.push(completion);
                     }
@@ -151,9 +160,12 @@ impl<A: Application> ProposalQueue<A> {
             *response_slot.lock() = Some(((proposer_id, serial), sender));
             let responses = tokio::select! {
                 never = replicate_batch(network, appender, raft, BatchOffer { batch, expires_at, applied_index }) => match never {},
+                never = self.expire_commands() => match never {},
                 responses = receiver => responses,
             };
             let mut responses = responses.unwrap_or_default().into_iter();
+            self.backlog.adapt_bulk_limit(responses.len() == completions.len());
+            commit_delay.lock().record_commit(start);
             completions.into_iter().for_each(|completion| completion(responses.next()));
             barriers.into_iter().for_each(|sender| _ = sender.send(()));
         }

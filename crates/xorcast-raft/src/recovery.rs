@@ -22,9 +22,14 @@ use crate::storage::{LogState, Mutation, Raft, StateMachine};
 use crate::types::{Application, Entry, LogId, Vote};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// For the connection and for the response.
+const POSITION_TIMEOUT: Duration = CONTROL_TIMEOUT.saturating_mul(2);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 /// A timeline without some server begins only after this time, because hosts boot at different speeds.
 const ABSENCE_DELAY: Duration = Duration::from_secs(2);
+/// The only replica of a configuration waits this long with an unchecked disk, which can have lost a later configuration.
+/// Added replicas connect to it again after at most a second, and their handshake can take another.
+const GREETING_DELAY: Duration = Duration::from_secs(2);
 /// Below its log floor, a replica repeats its recovery after this time without a leader. The floor's holder can be gone.
 const FLOOR_TIMEOUT: Duration = Duration::from_secs(10);
 /// A replica that runs Raft polls the others at most this often.
@@ -35,7 +40,13 @@ impl<A: Application> RaftNode<A> {
     pub(crate) async fn recover_log(&self, machine: &mut StateMachine<A>) -> io::Result<bool> {
         let (mut needs_incarnation, mut warned_at) = (!self.log_store.is_current(), Instant::now());
         let mut incomplete_since = None;
+        if needs_incarnation && self.network.count_replicas() == 1 {
+            sleep(GREETING_DELAY).await;
+        }
         loop {
+            if !self.log_store.is_current() && self.network.transport.has_added_replicas() {
+                return std::future::pending().await;
+            }
             if std::mem::take(&mut needs_incarnation) || self.is_superseded() {
                 self.log_store.commit_mutations(vec![Mutation::SetCurrent(false)]).await?;
                 self.log_store.update_lineage(|lineage| lineage.incarnations.advance_own(self.get_own_index())).await?;
@@ -50,16 +61,17 @@ impl<A: Application> RaftNode<A> {
                 step = poll.select_step(self.log_store.is_current());
             }
             tracing::debug!(?step, "recovery");
-            *self.obstacles.lock() = if let Step::Wait(obstacles) = &step { obstacles.clone() } else { Vec::new() };
+            let obstacles = poll.list_obstacles(&step);
+            if !obstacles.is_empty() && warned_at.elapsed() >= WARNING_INTERVAL {
+                warned_at = Instant::now();
+                obstacles.iter().for_each(|obstacle| tracing::warn!("{obstacle}. {}", obstacle.describe_remedy()));
+            }
+            *self.obstacles.lock() = obstacles;
             if !matches!(step, Step::CreateTimeline { is_complete: false, .. }) {
                 incomplete_since = None;
             }
             match step {
                 _ if self.is_superseded() => continue,
-                Step::Wait(obstacles) if warned_at.elapsed() >= WARNING_INTERVAL => {
-                    warned_at = Instant::now();
-                    obstacles.iter().for_each(|obstacle| tracing::warn!("{obstacle}. {}", obstacle.describe_remedy()));
-                }
                 Step::Wait(_) | Step::PollArchives => {}
                 Step::RefuseEmptyCluster { evidence } => return Err(self.refuse_empty_cluster(&evidence)),
                 Step::CreateGeneration(generation, timeline) => {
@@ -166,7 +178,9 @@ impl<A: Application> RaftNode<A> {
         let own_index = self.get_own_index();
         let fetch_position = async |index: usize| {
             let client = Some(self.network.create_client(ReplicaIndex(index as u8))).filter(|_| index != own_index)?;
-            let result = client.send_request::<ReplicaPosition>(Request::GetPosition).await;
+            // A replica whose disk stalls reports progress, but must count as absent. Its write outlasts the request.
+            let result = timeout(POSITION_TIMEOUT, client.send_request::<ReplicaPosition>(Request::GetPosition)).await;
+            let result = result.map_err(io::Error::from).flatten();
             let result =
                 result.inspect_err(|error| tracing::debug!(replica = index, %error, "cannot read the position"));
             // A replica that has not restarted with the added ones can still commit among the earlier voters.
@@ -330,7 +344,7 @@ impl<A: Application> RaftNode<A> {
         // After an interrupted addition of replicas, a leader can replace the membership entry by its own.
         let truncation = wait_for_metrics(raft, |own| own.membership_config.voter_ids().count() != replica_count);
         tokio::select! {
-            never = run_election_timer(raft) => match never {},
+            never = run_election_timer(raft, self.log_store.vote_writes.subscribe()) => match never {},
             Some(()) = truncation => raft.runtime_config().elect(false),
         }
         self.log_store.commit_mutations(vec![Mutation::SetCurrent(false)]).await

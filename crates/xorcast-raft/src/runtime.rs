@@ -1,4 +1,4 @@
-//! Threads and random numbers. Tests replace the blocking pool and the generator, so that a seed determines a run.
+//! Threads, random numbers and the time. Tests replace the blocking pool, the generator and the clock, so that a seed determines a run.
 
 use std::io;
 use std::thread::JoinHandle;
@@ -32,6 +32,16 @@ pub fn generate_random_u64() -> u64 {
 #[cfg(test)]
 pub fn generate_random_u64() -> u64 {
     fastrand::u64(..)
+}
+
+#[cfg(not(test))]
+pub use xorcast_net::get_timestamp;
+
+/// Follows the virtual time, so that batches expire in the simulation.
+#[cfg(test)]
+pub fn get_timestamp() -> xorcast_proto::Timestamp {
+    static START: std::sync::LazyLock<std::time::Instant> = std::sync::LazyLock::new(std::time::Instant::now);
+    xorcast_proto::Timestamp(0) + tokio::time::Instant::now().into_std().saturating_duration_since(*START)
 }
 
 /// Joins a thread when dropped. The owner first drops whatever keeps the thread running.

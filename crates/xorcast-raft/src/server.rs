@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::io;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use bytes::Bytes;
 use openraft::raft::{StreamAppendResult, VoteRequest};
@@ -12,10 +13,13 @@ use xorcast_archive::{decode_record, encode_record};
 use xorcast_proto::ReplicaIndex;
 
 use crate::lineage::Lineage;
-use crate::network::{Request, RequestHeader, WRITE_TIMEOUT};
+use crate::network::{Request, RequestHeader};
 use crate::node::RaftNode;
 use crate::storage::FORMAT_VERSION;
 use crate::types::{Application, Batch, LogId, Snapshot, Vote};
+
+/// A barrier can wait for four syncs. Its requester does nothing else meanwhile, so a leader that has lost its majority must answer too.
+const BARRIER_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl<A: Application> RaftNode<A> {
     /// Answers the bytes of a [`crate::PeerRequest`]. After an error, the caller closes the connection.
@@ -102,10 +106,10 @@ impl<A: Application> RaftNode<A> {
             (Request::FindEntries { vote, log_ids }, _) => encode_response(self.find_entries(vote, log_ids)),
             (Request::CommitBarrier, Some(raft)) => {
                 let batch = Batch { proposer_id: 0, serial: 1, commands: Vec::new(), format_version: FORMAT_VERSION };
-                let result = timeout(WRITE_TIMEOUT, raft.client_write(batch)).await.map_err(|error| error.to_string());
-                encode_response(
-                    result.and_then(|result| result.map(|response| response.log_id).map_err(|error| error.to_string())),
-                )
+                match timeout(BARRIER_TIMEOUT, raft.client_write(batch)).await {
+                    Ok(result) => encode_response(result.map(|response| response.log_id)),
+                    Err(elapsed) => encode_refusal(&elapsed.to_string()),
+                }
             }
             (Request::Vote(request), Some(raft)) => encode_response(raft.vote(request).await),
             (Request::PreVote(request), Some(raft)) => encode_response(raft.pre_vote(request).await),

@@ -75,6 +75,11 @@ pub trait Application: Send + Sync + 'static {
         false
     }
 
+    /// Returns whether `command` is deferrable, and later commands that are not bulk commands may precede it.
+    fn is_bulk(_command: &Self::Command) -> bool {
+        false
+    }
+
     /// Returns whether `command` may reach the archives later, together with others. Its confirmation is then slower.
     fn is_routine(_command: &Self::Command) -> bool {
         false

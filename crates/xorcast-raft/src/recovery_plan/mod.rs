@@ -41,6 +41,7 @@
 //! highest log lacks them as voters, only case 1 applies, and only answers with the same replica count are valid. Its timeline
 //! ends all elections and commits by the earlier voters. The holder of that log then appends the new membership, which becomes
 //! everyone's floor. No replica campaigns with an earlier membership, so no joint consensus is needed.
+//! A replica that has lost the later configuration with its disk learns of it from the connections of the added replicas.
 //!
 //! # Beyond that
 //!
@@ -56,7 +57,7 @@ mod poll;
 mod tests;
 
 pub use poll::{Poll, ReplicaPosition};
-use xorcast_archive::Generation;
+use xorcast_archive::{ArchiveStatus, Generation};
 
 use crate::lineage::Timeline;
 use crate::obstacle::Obstacle;
@@ -116,6 +117,20 @@ impl Poll {
             self.check_disk(generation)
         };
         decide().map_or_else(|step| step, |floor| Step::Start { floor })
+    }
+
+    /// Lists what `step`, the result of this poll, waits for.
+    pub fn list_obstacles(&self, step: &Step) -> Vec<Obstacle> {
+        match step {
+            Step::Wait(obstacles) => obstacles.clone(),
+            Step::RaiseArchiveTimelines => {
+                let is_behind = |archive: &ArchiveStatus| archive.timeline < self.get_own().lineage.timeline.id;
+                let archives = self.archives.iter().flatten().enumerate();
+                let archives = archives.filter(|(_, archive)| archive.as_ref().is_some_and(is_behind));
+                archives.map(|(index, _)| Obstacle::UnsyncedArchive(index)).collect()
+            }
+            _ => Vec::new(),
+        }
     }
 
     fn check_timeline(&self, generation: &Generation) -> Decision<()> {

@@ -8,13 +8,14 @@ use std::io;
 use std::ops::RangeBounds;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::Instant;
 
 use super::database::{ClusterIdentity, LogContent, LogDatabase, Mutation};
 use super::progress_file::Progress;
@@ -48,14 +49,29 @@ impl LogState {
     }
 }
 
+/// The last write of the vote.
+#[derive(Clone, Copy, Default)]
+pub struct VoteWrite {
+    pub term: u64,
+    /// `None` while it is in progress.
+    pub duration: Option<Duration>,
+}
+
+#[derive(Default)]
+struct WriteTimes {
+    /// `None` between two writes.
+    started_at: Option<Instant>,
+    last_sync_duration: Duration,
+}
+
 #[derive(Clone)]
 pub struct LogStore {
     content: Arc<Mutex<LogContent>>,
     mutations: mpsc::Sender<(Vec<Mutation>, Completion)>,
     /// Held until a change of the lineage is durable.
     lineage_lock: Arc<tokio::sync::Mutex<()>>,
-    /// `None` between two writes.
-    write_started_at: Arc<Mutex<Option<Instant>>>,
+    write_times: Arc<Mutex<WriteTimes>>,
+    pub vote_writes: watch::Sender<VoteWrite>,
     /// Declared after `mutations`, whose drop ends the thread.
     _writer: Option<Arc<JoinOnDrop>>,
 }
@@ -64,8 +80,8 @@ impl LogStore {
     pub fn open(directory: &Path, identity: ClusterIdentity) -> io::Result<Self> {
         let (database, content) = LogDatabase::open(directory, identity)?;
         let (store, receiver) = Self::new(content);
-        let started_at = store.write_started_at.clone();
-        let writer = JoinOnDrop::spawn("raft-log", move || write_mutations(database, receiver, &started_at))?;
+        let write_times = store.write_times.clone();
+        let writer = JoinOnDrop::spawn("raft-log", move || write_mutations(database, receiver, &write_times))?;
         Ok(Self { _writer: Some(Arc::new(writer)), ..store })
     }
 
@@ -73,14 +89,27 @@ impl LogStore {
     pub fn new(content: LogContent) -> (Self, MutationReceiver) {
         let ((mutations, receiver), content) = (mpsc::channel(MAX_QUEUED_MUTATIONS), Arc::new(Mutex::new(content)));
         (
-            Self { content, mutations, lineage_lock: Arc::default(), write_started_at: Arc::default(), _writer: None },
+            Self {
+                content,
+                mutations,
+                lineage_lock: Arc::default(),
+                write_times: Arc::default(),
+                vote_writes: watch::Sender::default(),
+                _writer: None,
+            },
             receiver,
         )
     }
 
     /// Returns the duration of the write in progress, or zero.
     pub fn get_write_duration(&self) -> Duration {
-        self.write_started_at.lock().map(|started_at| started_at.elapsed()).unwrap_or_default()
+        self.write_times.lock().started_at.map(|started_at| started_at.elapsed()).unwrap_or_default()
+    }
+
+    /// Returns the duration of the last synced write, or of the write in progress if that is longer.
+    pub fn get_sync_duration(&self) -> Duration {
+        let last_sync_duration = self.write_times.lock().last_sync_duration;
+        last_sync_duration.max(self.get_write_duration())
     }
 
     pub fn get_state(&self) -> LogState {
@@ -192,15 +221,20 @@ impl LogStore {
 }
 
 /// After one failure, every later mutation fails with the same error, so the stored log has no gap.
-fn write_mutations(mut database: LogDatabase, mut receiver: MutationReceiver, started_at: &Mutex<Option<Instant>>) {
+fn write_mutations(mut database: LogDatabase, mut receiver: MutationReceiver, write_times: &Mutex<WriteTimes>) {
     let mut group = Vec::new();
     let mut result = Ok(());
     while receiver.blocking_recv_many(&mut group, MAX_QUEUED_MUTATIONS) > 0 {
         let (mutations, completions): (Vec<_>, Vec<_>) = group.drain(..).unzip();
-        let mutations = mutations.into_iter().flatten().collect();
-        *started_at.lock() = Some(Instant::now());
+        let mutations = Vec::from_iter(mutations.into_iter().flatten());
+        let is_synced = mutations.iter().any(|mutation| !matches!(mutation, Mutation::SaveProgress(_)));
+        let started_at = Instant::now();
+        write_times.lock().started_at = Some(started_at);
         result = result.and_then(|()| database.commit_mutations(mutations).map_err(|error| error.to_string()));
-        *started_at.lock() = None;
+        write_times.lock().started_at = None;
+        if is_synced {
+            write_times.lock().last_sync_duration = started_at.elapsed();
+        }
         for completion in completions {
             completion(result.clone().map_err(io::Error::other));
         }
@@ -252,7 +286,12 @@ impl RaftLogStorage<TypeConfig> for LogStore {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        self.commit_mutations(vec![Mutation::SaveVote(*vote)]).await
+        let term = vote.leader_id.term;
+        let started_at = Instant::now();
+        self.vote_writes.send_replace(VoteWrite { term, duration: None });
+        self.commit_mutations(vec![Mutation::SaveVote(*vote)]).await?;
+        self.vote_writes.send_replace(VoteWrite { term, duration: Some(started_at.elapsed()) });
+        Ok(())
     }
 
     async fn save_committed(&mut self, committed: Option<LogId>) -> io::Result<()> {

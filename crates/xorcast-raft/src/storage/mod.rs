@@ -33,7 +33,7 @@ pub use abandoned_state::list_abandoned_states;
 pub use database::{ClusterIdentity, Mutation};
 pub use directory::{Directory, FileStore};
 pub use format::FORMAT_VERSION;
-pub use log_store::{LogState, LogStore};
+pub use log_store::{LogState, LogStore, VoteWrite};
 pub use restore_files::{
     RestoreFiles, RestoreMarker, check_interrupted_restore, is_directory_unused, write_pending_backup,
 };

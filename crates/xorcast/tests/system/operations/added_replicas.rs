@@ -56,3 +56,36 @@ async fn added_replicas_get_the_state_and_the_phones_and_outlast_the_first() {
     "#;
     run_script(directory.path(), &format!("{FUNCTIONS}\n{script}\n{STOP_JOBS}"));
 }
+
+/// See journal/bugs/empty-first-host-stops-grown-cluster.md. The first host keeps the `cluster.toml` of one replica.
+#[tokio::test]
+async fn first_host_on_an_empty_or_old_disk_rejoins_the_grown_cluster() {
+    let (_permit, directory) = (crate::acquire_cluster_permit().await, tempfile::tempdir().unwrap());
+    run_script(
+        directory.path(),
+        "xorcast init --coordinators 127.0.0.1 --origins 127.0.0.1 --typical-clip-bytes 20000",
+    );
+    assign_free_ports(directory.path());
+    let script = r#"
+        first_host='coordinator-0 origin-0'
+        for server in $first_host; do install_files $server; done
+        cp -r hosts empty-image
+        start_first_host() { for server in $first_host; do start_server $server; done; }
+        stop_first_host() { for server in $first_host; do stop_process ${pids[$server]}; done; }
+        start_first_host; xorcast status --wait; stop_first_host; cp -r hosts old-image; start_first_host
+        xorcast status --wait
+        xorcast config add-replicas 127.0.0.2 127.0.0.3
+        for index in 1 2; do install_files coordinator-$index; start_server coordinator-$index; done
+        xorcast status --wait; publish_clip goal
+
+        for image in empty-image old-image; do
+            stop_first_host; rm -r hosts/{coordinator,origin}-0 coordinator-0.log; cp -r $image/* hosts
+            start_first_host
+            wait_until "grep -q 'configuration has changed' coordinator-0.log"
+            wait_until "xorcast status 2>&1 | grep -E '^0 .*(follower|leader)|conflicting histories'"
+            if grep -E 'beginning (generation|a timeline)' coordinator-0.log; then false; fi
+            xorcast clip list | grep goal
+        done
+    "#;
+    run_script(directory.path(), &format!("{FUNCTIONS}\n{script}\n{STOP_JOBS}"));
+}
