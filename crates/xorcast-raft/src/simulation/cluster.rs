@@ -26,6 +26,8 @@ pub const MAX_REPLICA_COUNT: usize = 5;
 pub const FIRST_ROUTINE_WRITE: u64 = 1 << 32;
 /// Writes from this number on also make the application [busy](Application::is_busy) until the next write.
 const FIRST_BUSY_WRITE: u64 = 2 << 32;
+/// Writes from this number on are [bulk commands](Application::is_bulk), which the state does not keep.
+pub const FIRST_BULK_WRITE: u64 = 3 << 32;
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -46,12 +48,17 @@ impl Application for WriteList {
         command >= FIRST_ROUTINE_WRITE
     }
 
+    fn is_bulk(&command: &u64) -> bool {
+        command >= FIRST_BULK_WRITE
+    }
+
     fn is_busy(&self) -> bool {
         self.0.lock().last().is_some_and(|&command| command >= FIRST_BUSY_WRITE)
     }
 
     fn apply_commands(&self, commands: &[u64]) -> Vec<()> {
-        commands.iter().map(|&command| self.0.lock().push(command)).collect()
+        self.0.lock().extend(commands.iter().filter(|command| !Self::is_bulk(command)));
+        vec![(); commands.len()]
     }
 
     fn replay_commands(&self, format_version: u32, _: &[Bytes]) -> io::Result<()> {
@@ -101,6 +108,7 @@ impl Lifetime {
 pub struct ReplicaProcess {
     pub node: Arc<RaftNode<WriteList>>,
     pub application: Arc<WriteList>,
+    pub proposer: Arc<Proposer<WriteList>>,
     pub lifetime: Lifetime,
 }
 
@@ -114,6 +122,8 @@ pub struct State {
     pub outdated_counts: BTreeMap<Server, usize>,
     pub cut_links: BTreeSet<(Server, Server)>,
     pub has_slow_messages: bool,
+    /// Added to every message.
+    pub link_delay: Duration,
     /// The number of requests that each server has sent.
     pub request_counts: BTreeMap<Server, u64>,
     /// The number of the last write that a client has sent.
@@ -204,7 +214,7 @@ impl Cluster {
     pub fn crash_server(&self, server: Server) {
         fn remount<T>(mount: &mut Mount<T>) {
             let disk = mount.0.lock().take().unwrap();
-            *mount = Mount::new(disk);
+            mount.0 = Arc::new(Mutex::new(Some(disk)));
         }
         let mut state = self.lock_state();
         let lifetime = match server {

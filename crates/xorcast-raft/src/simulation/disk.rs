@@ -51,17 +51,18 @@ impl ReplicaDisk {
 }
 
 /// A process's access to a disk. The crash of the process takes the disk out, so later writes fail.
-pub struct Mount<T>(pub Arc<Mutex<Option<T>>>);
+/// The second field is the additional duration of each sync.
+pub struct Mount<T>(pub Arc<Mutex<Option<T>>>, pub Arc<Mutex<Duration>>);
 
 impl<T> Clone for Mount<T> {
     fn clone(&self) -> Self {
-        Self(self.0.clone())
+        Self(self.0.clone(), self.1.clone())
     }
 }
 
 impl<T> Mount<T> {
     pub fn new(disk: T) -> Self {
-        Self(Arc::new(Mutex::new(Some(disk))))
+        Self(Arc::new(Mutex::new(Some(disk))), Arc::default())
     }
 
     pub fn access<R>(&self, operation: impl FnOnce(&mut T) -> R) -> io::Result<R> {
@@ -70,7 +71,8 @@ impl<T> Mount<T> {
 
     async fn write_with_sync(&self, operation: impl FnOnce(&mut T)) -> io::Result<()> {
         let max_delay_ms = if fastrand::u32(..100) == 0 { 200 } else { 4 };
-        sleep(Duration::from_millis(fastrand::u64(..max_delay_ms))).await;
+        let sync_delay = *self.1.lock();
+        sleep(sync_delay + Duration::from_millis(fastrand::u64(..max_delay_ms))).await;
         self.access(operation)?;
         sleep(Duration::from_millis(fastrand::u64(..max_delay_ms))).await;
         self.access(|_| ())

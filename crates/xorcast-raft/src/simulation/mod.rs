@@ -8,6 +8,7 @@ mod disk;
 mod faults;
 mod network;
 mod scenario;
+mod slowness;
 mod startup;
 mod traffic;
 
@@ -38,14 +39,29 @@ fn run_seed(
     grows: bool,
     routine_share: f64,
 ) -> Result<scenario::Statistics, String> {
+    run_in_virtual_time(seed, scenario::run_scenario(seed, defect, grows, routine_share))
+}
+
+fn run_in_virtual_time<T: Send>(
+    seed: u64,
+    future: impl Future<Output = Result<T, String>> + Send,
+) -> Result<T, String> {
     let mut builder = tokio::runtime::Builder::new_current_thread();
     #[cfg(tokio_unstable)]
     builder.rng_seed(tokio::runtime::RngSeed::from_bytes(&seed.to_le_bytes()));
     let runtime = builder.enable_time().start_paused(true).build().unwrap();
     fastrand::seed(seed);
-    let result =
-        runtime.block_on(AsyncRuntime::scope(seed, scenario::run_scenario(seed, defect, grows, routine_share)));
+    let result = runtime.block_on(AsyncRuntime::scope(seed, future));
     result.map_err(|error| format!("seed {seed}: {error}"))
+}
+
+fn enable_tracing() {
+    if let Ok(filter) = std::env::var("RUST_LOG") {
+        let filter: tracing_subscriber::filter::Targets = filter.parse().unwrap();
+        let layer = tracing_subscriber::fmt::layer().with_ansi(false).without_time();
+        use tracing_subscriber::prelude::*;
+        tracing_subscriber::registry().with(layer).with(filter).init();
+    }
 }
 
 fn select_seeds(default: Range<u64>) -> Range<u64> {
@@ -72,12 +88,7 @@ fn mix_of_routine_and_urgent_writes_loses_no_confirmed_write_under_faults() {
 
 /// The seeds use `routine_shares` in rotation. Returns the sums of their statistics.
 fn check_seeds(default: Range<u64>, grows: bool, routine_shares: &[f64]) -> scenario::Statistics {
-    if let Ok(filter) = std::env::var("RUST_LOG") {
-        let filter: tracing_subscriber::filter::Targets = filter.parse().unwrap();
-        let layer = tracing_subscriber::fmt::layer().with_ansi(false).without_time();
-        use tracing_subscriber::prelude::*;
-        tracing_subscriber::registry().with(layer).with(filter).init();
-    }
+    enable_tracing();
     let check_seed = |seed| run_seed(seed, None, grows, routine_shares[seed as usize % routine_shares.len()]);
     let results: Vec<_> = select_seeds(default).into_par_iter().map(check_seed).collect();
     let mut totals = scenario::Statistics::new();

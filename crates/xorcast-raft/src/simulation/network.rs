@@ -1,12 +1,13 @@
 //! Links that delay, reorder and drop messages, in each direction separately.
 
+use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
 use xorcast_archive::{
     ArchiveRequest, ArchiveStatus, LogPosition, STALL_TIMEOUT, Transport, decode_record, encode_record,
@@ -15,7 +16,7 @@ use xorcast_proto::ReplicaIndex;
 
 use super::Defect;
 use super::cluster::{Cluster, Lifetime, Server, spawn_task};
-use crate::{PeerRequest, PeerTransport};
+use crate::{PeerRequest, PeerTransport, ProgressTimer};
 
 /// The connections of one process.
 #[derive(Clone)]
@@ -31,9 +32,11 @@ impl Endpoint {
     /// The request outlives a sender that gives up or crashes.
     async fn call_server(&self, target: Server, request: Bytes, stall_timeout: Duration) -> io::Result<Bytes> {
         let (endpoint, (sender, receiver)) = (self.clone(), oneshot::channel());
+        let progress = Arc::new(Notify::new());
         if self.lifetime.is_running() {
+            let progress = progress.clone();
             spawn_task(async move {
-                let response = endpoint.exchange_messages(target, request).await;
+                let response = endpoint.exchange_messages(target, request, &progress).await;
                 response.map(|response| sender.send(response))
             });
         }
@@ -43,11 +46,28 @@ impl Endpoint {
                 Err(_) => std::future::pending().await,
             }
         };
-        timeout(stall_timeout, response).await?
+        let wait_for_stall = async { while timeout(stall_timeout, progress.notified()).await.is_ok() {} };
+        tokio::select! {
+            biased;
+            response = response => response,
+            () = wait_for_stall => Err(io::ErrorKind::TimedOut.into()),
+        }
+    }
+
+    /// A report that the link drops ends the connection.
+    async fn report_progress(&self, target: Server, progress: &Notify) -> Infallible {
+        let timer = ProgressTimer::start();
+        loop {
+            timer.wait_for_report().await;
+            if self.cluster.lock_state().cut_links.contains(&(target, self.source)) {
+                return std::future::pending().await;
+            }
+            progress.notify_one();
+        }
     }
 
     /// Returns `None` if a message is lost.
-    async fn exchange_messages(&self, target: Server, request: Bytes) -> Option<io::Result<Bytes>> {
+    async fn exchange_messages(&self, target: Server, request: Bytes, progress: &Notify) -> Option<io::Result<Bytes>> {
         *self.cluster.lock_state().request_counts.entry(self.source).or_default() += 1;
         self.cross_link(self.source, target).await?;
         let refusal = || fastrand::bool().then(|| Err(io::ErrorKind::ConnectionRefused.into()));
@@ -59,9 +79,11 @@ impl Endpoint {
                 }
                 let response = async {
                     match source {
-                        Server::Replica(source) => {
-                            process.node.answer_request(ReplicaIndex(source as u8), request).await
-                        }
+                        Server::Replica(source) => tokio::select! {
+                            biased;
+                            response = process.node.answer_request(ReplicaIndex(source as u8), request) => response,
+                            never = self.report_progress(target, progress) => match never {},
+                        },
                         Server::Origin(_) => process.node.answer_pull(request).await,
                     }
                 };
@@ -78,7 +100,8 @@ impl Endpoint {
 
     async fn cross_link(&self, source: Server, target: Server) -> Option<()> {
         let is_slow = self.cluster.lock_state().has_slow_messages && fastrand::u32(..40) == 0;
-        sleep(Duration::from_millis(fastrand::u64(1..if is_slow { 4000 } else { 6 }))).await;
+        let link_delay = self.cluster.lock_state().link_delay;
+        sleep(link_delay + Duration::from_millis(fastrand::u64(1..if is_slow { 4000 } else { 6 }))).await;
         (!self.cluster.lock_state().cut_links.contains(&(source, target))).then_some(())
     }
 
@@ -113,6 +136,11 @@ impl Endpoint {
 impl PeerTransport for Endpoint {
     fn count_replicas(&self) -> usize {
         self.replica_count
+    }
+
+    /// No simulated fault rolls a configuration back.
+    fn has_added_replicas(&self) -> bool {
+        false
     }
 
     fn send_request(&self, target: ReplicaIndex, request: PeerRequest) -> BoxFuture<'_, io::Result<Bytes>> {

@@ -37,13 +37,18 @@ impl Cluster {
         let (server, lifetime, mut state) = (endpoint.source, endpoint.lifetime.clone(), self.lock_state());
         let (disk, own_index) = (state.replica_disks[index].clone(), ReplicaIndex(index as u8));
         let node = RaftNode::new(log_store, Arc::new(disk.clone()), own_index, endpoint.clone(), endpoint).unwrap();
-        let process = ReplicaProcess { node: Arc::new(node), application: Arc::default(), lifetime: lifetime.clone() };
+        let (proposer, proposals) = Proposer::new();
+        let process = ReplicaProcess {
+            node: Arc::new(node),
+            application: Arc::default(),
+            proposer: Arc::new(proposer),
+            lifetime: lifetime.clone(),
+        };
         state.abandoned_log_count += u64::from(is_abandoned);
         state.replicas.insert(index, process.clone());
         lifetime.spawn_task(server, disk.write_mutations(mutations));
         let cluster = self.clone();
         lifetime.spawn_task(server, async move {
-            let (proposer, proposals) = Proposer::new();
             let wait_for_restart = async {
                 process.node.restart_signal.notified().await;
                 sleep(Duration::from_millis(fastrand::u64(..300))).await;
@@ -53,7 +58,7 @@ impl Cluster {
                 Err(error) = process.node.run(process.application.clone(), proposals) => {
                     cluster.lock_state().error.get_or_insert(format!("replica {index} has failed: {error}"));
                 }
-                () = cluster.run_client(index, &process, &proposer) => {}
+                () = cluster.run_client(index, &process, &process.proposer) => {}
                 () = wait_for_restart => {
                     cluster.crash_server(server);
                     cluster.start_server(server);
