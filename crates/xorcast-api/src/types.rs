@@ -184,6 +184,17 @@ pub struct OriginPolicy {
     pub write_revision: u64,
 }
 
+/// A replica's answer to an origin's poll.
+#[derive(Serialize, Deserialize)]
+pub struct PolicyUpdate {
+    /// It omits the revocations up to the request's `revocation_cursor`, if that is of the replica's current process.
+    #[serde(flatten)]
+    pub policy: OriginPolicy,
+    /// For the next request. Release 0.5.0 sends none.
+    #[serde(default)]
+    pub revocation_cursor: Option<String>,
+}
+
 /// A replica delays its [`OriginPolicy`] by up to this long while the caller knows the latest write.
 pub const POLICY_POLL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(200);
 

@@ -10,7 +10,7 @@ use xorcast_config::{ClusterConfig, ConfigError, ServerRole};
 use xorcast_net::{Claims, TokenError, build_https_client};
 
 use crate::radio_report::POLL_INTERVAL;
-use crate::{RadioReport, wait_for_replica_move};
+use crate::{RadioReport, fetch_new_revocations, wait_for_replica_move};
 
 /// The path at which a replica lists the revoked IDs. It needs no token, because an ID alone grants nothing.
 pub const REVOCATIONS_PATH: &str = "/v1/revocations";
@@ -69,10 +69,9 @@ async fn poll_replica(
     query: Option<RadioReport>,
     revoked_ids: watch::Sender<HashSet<u64>>,
 ) {
+    let mut cursor = None;
     loop {
-        let fetch_ids =
-            async { client.get(&url).query(&query).timeout(REQUEST_TIMEOUT).send().await?.json::<Vec<u64>>().await };
-        match fetch_ids.await {
+        match fetch_new_revocations(client.get(&url).query(&query).timeout(REQUEST_TIMEOUT), &mut cursor).await {
             Ok(ids) => {
                 revoked_ids
                     .send_if_modified(|known_ids| ids.into_iter().filter(|&id| known_ids.insert(id)).count() > 0);

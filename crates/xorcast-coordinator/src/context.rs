@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use xorcast_cluster::{CoordinatorSecrets, create_node_report};
+use xorcast_cluster::{CoordinatorSecrets, RevocationCursor, RevocationLog, create_node_report};
 use xorcast_config::ClusterConfig;
 use xorcast_control::{CellInput, CellStatistics, Output, ReplicaInput};
 use xorcast_net::{Claims, TokenCache, TokenError};
@@ -54,6 +54,7 @@ pub struct Context {
     pub verified_tokens: TokenCache,
     pub origin_tokens: OriginTokens,
     pub late_archives: LateArchives,
+    pub revocation_log: Mutex<RevocationLog>,
     pub input_lag: InputLag,
     /// See [`xorcast_control::CellController::set_running_period`].
     pub running_period: Mutex<Range<Timestamp>>,
@@ -112,6 +113,13 @@ impl Context {
     pub fn check_revocation(&self, claims: &Claims) -> Result<(), TokenError> {
         let is_revoked = claims.is_revoked(|id| self.venue.read_state().get_revoked_token_ids().contains(id));
         if is_revoked { Err(TokenError::Revoked) } else { Ok(()) }
+    }
+
+    /// See [`RevocationLog::read_ids`].
+    pub fn read_revocations(&self, cursor: Option<RevocationCursor>) -> (Vec<u64>, RevocationCursor) {
+        let mut log = self.revocation_log.lock();
+        log.follow_set(self.venue.read_state().get_revoked_token_ids());
+        log.read_ids(cursor)
     }
 
     pub fn send_to_phone(&self, phone: PhoneId, message: &CoordinatorMessage) {

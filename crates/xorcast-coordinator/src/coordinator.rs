@@ -161,6 +161,7 @@ impl Coordinator {
             surveys: Default::default(),
             origin_tokens: Default::default(),
             late_archives: Default::default(),
+            revocation_log: Default::default(),
             started_at: get_timestamp(),
             peers,
             configs,

@@ -11,7 +11,8 @@ use std::time::{Duration, Instant};
 use axum::http::{HeaderMap, StatusCode};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Notify, watch};
-use xorcast_api::{ApiClient, OriginPolicy, POLICY_POLL_INTERVAL, Phase, REVOKED_TOKENS_PATH};
+use xorcast_api::{ApiClient, ApiError, OriginPolicy, POLICY_POLL_INTERVAL, Phase, PolicyUpdate, REVOKED_TOKENS_PATH};
+use xorcast_cluster::{RevocationCursor, RevocationLog, fetch_new_revocations};
 use xorcast_config::{Address, ClusterConfig};
 use xorcast_net::{Claims, Scope, TokenCache, TokenError, get_timestamp};
 use xorcast_proto::Timestamp;
@@ -25,6 +26,8 @@ const ORIGIN_POLL_INTERVAL: Duration = Duration::from_secs(1);
 pub const POLICY_LIFETIME: Duration = Duration::from_secs(3);
 /// A cluster that cannot have lost a write ignores returned revocations, and each attempt costs it a log entry.
 const REVOCATION_RETURN_INTERVAL: Duration = Duration::from_secs(10);
+/// The IDs of one request, which stay far below the limit on its body.
+const REVOCATION_PAGE_LENGTH: usize = 20_000;
 /// One token ID per line, within the data directory.
 const REVOCATIONS_FILE: &str = "revoked-tokens";
 
@@ -45,17 +48,23 @@ struct PolicyState {
     answers: FxHashMap<usize, (Instant, u64)>,
     log_index: u64,
     phase: Option<Phase>,
-    revoked_token_ids: FxHashSet<u64>,
-    /// The number of revocations in the newest answer.
-    recorded_count: usize,
+    revoked_token_ids: RevocationLog,
+    /// The revocations that each replica has listed since its start.
+    recorded_ids: FxHashMap<usize, FxHashSet<u64>>,
+    /// The replica with the newest answer.
+    newest_replica_index: Option<usize>,
 }
 
 impl PolicyState {
-    /// Returns whether one of `token_ids` is new.
-    fn add_revocations(&mut self, token_ids: impl IntoIterator<Item = u64>) -> bool {
-        let revoked_count = self.revoked_token_ids.len();
-        self.revoked_token_ids.extend(token_ids);
-        self.revoked_token_ids.len() > revoked_count
+    /// Lists the revocations that the newest answer lacks.
+    fn list_unrecorded_ids(&self) -> Vec<u64> {
+        let ids = self.revoked_token_ids.get_ids();
+        match self.newest_replica_index.map(|index| &self.recorded_ids[&index]) {
+            Some(recorded) if recorded.len() < ids.len() => {
+                ids.iter().copied().filter(|id| !recorded.contains(id)).collect()
+            }
+            _ => Vec::new(),
+        }
     }
 
     fn has_majority(&mut self, replica_count: usize) -> bool {
@@ -69,7 +78,8 @@ impl AccessControl {
         // The replicas have the revocations too, so a missing or damaged file loses nothing.
         let path = data_directory.join(REVOCATIONS_FILE);
         let text = std::fs::read_to_string(&path).unwrap_or_default();
-        let revoked_token_ids = text.lines().filter_map(|line| line.parse().ok()).collect();
+        let mut revoked_token_ids = RevocationLog::default();
+        revoked_token_ids.add_ids(text.lines().filter_map(|line| line.parse().ok()));
         let policy = Mutex::new(PolicyState { revoked_token_ids, ..PolicyState::default() });
         Self {
             config,
@@ -82,14 +92,15 @@ impl AccessControl {
         }
     }
 
-    pub fn list_revoked_token_ids(&self) -> Vec<u64> {
-        lock_mutex(&self.policy).revoked_token_ids.iter().copied().collect()
+    /// See [`RevocationLog::read_ids`].
+    pub fn read_revocations(&self, cursor: Option<RevocationCursor>) -> (Vec<u64>, RevocationCursor) {
+        lock_mutex(&self.policy).revoked_token_ids.read_ids(cursor)
     }
 
-    fn save_revocations(&self) {
-        self.revocations_file.save_text("the revocations", || {
-            self.list_revoked_token_ids().iter().map(|token_id| format!("{token_id}\n")).collect()
-        });
+    /// Stores the revocations forever. A stalled disk thus stops no poll, and occupies only one thread.
+    pub async fn save_revocations(self: Arc<Self>) {
+        let format_ids = || self.read_revocations(None).0.iter().map(|token_id| format!("{token_id}\n")).collect();
+        self.revocations_file.save_changes("the revocations", format_ids).await;
     }
 
     /// Returns the phase, or `None` without recent answers from a majority.
@@ -145,20 +156,21 @@ impl AccessControl {
     /// Polls one replica forever. `api` has only that replica's address.
     pub async fn follow_replica(self: Arc<Self>, replica_index: usize, api: ApiClient) {
         let mut known_revision = None;
+        let mut cursor: Option<RevocationCursor> = None;
         loop {
             let (requested_at, previous_revision) = (Instant::now(), known_revision);
-            match api.get_origin_policy(known_revision).await {
-                Ok(policy) => {
+            let cursor_text = cursor.map(|cursor| cursor.to_string()).unwrap_or_default();
+            match api.fetch_policy_update(known_revision, &cursor_text).await {
+                Ok(PolicyUpdate { policy, revocation_cursor }) => {
                     known_revision = Some(policy.write_revision);
-                    if self.record_answer(replica_index, requested_at, policy) {
+                    let previous_cursor = cursor;
+                    cursor = revocation_cursor.and_then(|text| text.parse().ok());
+                    let is_continued = previous_cursor.zip(cursor).is_some_and(|(old, new)| old.log_id == new.log_id);
+                    if self.record_answer(replica_index, requested_at, policy, is_continued) {
                         self.publish_revocations();
                     }
                 }
                 Err(error) => tracing::debug!(replica_index, %error, "cannot read the origin policy"),
-            }
-            if self.revocations_file.take_retry() {
-                let access = self.clone();
-                tokio::task::spawn_blocking(move || access.save_revocations());
             }
             if known_revision == previous_revision {
                 tokio::time::sleep(POLICY_POLL_INTERVAL.saturating_sub(requested_at.elapsed())).await;
@@ -168,45 +180,67 @@ impl AccessControl {
 
     /// Polls another origin forever, which can have revocations from replicas that this one does not reach.
     pub async fn follow_origin(self: Arc<Self>, client: reqwest::Client, address: Address) {
+        let mut cursor = None;
         loop {
             let request = client.get(address.format_url(REVOKED_TOKENS_PATH)).timeout(POLICY_LIFETIME);
-            match async { request.send().await?.error_for_status()?.json::<Vec<u64>>().await }.await {
-                Ok(ids) if lock_mutex(&self.policy).add_revocations(ids.iter().copied()) => self.publish_revocations(),
-                Ok(_) => {}
+            match fetch_new_revocations(request, &mut cursor).await {
+                Ok(ids) => {
+                    let has_new_id = lock_mutex(&self.policy).revoked_token_ids.add_ids(ids);
+                    if has_new_id {
+                        self.publish_revocations();
+                    }
+                }
                 Err(error) => tracing::debug!(%address, %error, "cannot read an origin's revocations"),
             }
             tokio::time::sleep(ORIGIN_POLL_INTERVAL).await;
         }
     }
 
-    fn publish_revocations(self: &Arc<Self>) {
+    fn publish_revocations(&self) {
         self.revocation_signal.notify_waiters();
-        // A stalled disk must not stop the polling, which brings the next revocation.
-        let access = self.clone();
-        tokio::task::spawn_blocking(move || access.save_revocations());
+        self.revocations_file.mark_changed();
     }
 
-    /// Sends the revocations to the cluster while that lacks one. A set union needs no order, so it cannot conflict.
+    /// Sends the cluster the revocations that it lacks. A set union needs no order, so it cannot conflict.
     pub async fn return_revocations(self: Arc<Self>, api: ApiClient) {
+        let mut is_failing = false;
         loop {
             tokio::time::sleep(POLICY_POLL_INTERVAL).await;
-            let has_unrecorded_id = {
-                let policy = lock_mutex(&self.policy);
-                policy.phase.is_some() && policy.revoked_token_ids.len() > policy.recorded_count
-            };
-            if has_unrecorded_id {
-                match api.send_origin_revocations(&self.list_revoked_token_ids()).await {
-                    Ok(()) => tokio::time::sleep(REVOCATION_RETURN_INTERVAL).await,
-                    Err(error) => tracing::debug!(%error, "cannot send the revocations that the cluster lacks"),
+            let ids = lock_mutex(&self.policy).list_unrecorded_ids();
+            if ids.is_empty() {
+                continue;
+            }
+            let send_pages = async {
+                for page in ids.chunks(REVOCATION_PAGE_LENGTH) {
+                    api.send_origin_revocations(page).await?;
                 }
+                Ok::<_, ApiError>(())
+            };
+            let result = send_pages.await;
+            let was_failing = std::mem::replace(&mut is_failing, result.is_err());
+            match result {
+                Ok(()) => tokio::time::sleep(REVOCATION_RETURN_INTERVAL).await,
+                Err(_) if was_failing => {}
+                Err(error) => tracing::warn!(%error, "cannot send the revocations that the cluster lacks"),
             }
         }
     }
 
-    /// Returns whether `answer` has a new revocation.
-    fn record_answer(&self, replica_index: usize, requested_at: Instant, answer: OriginPolicy) -> bool {
+    /// Returns whether `answer` has a new revocation. Unless `is_continued`, it lists all of the replica's.
+    fn record_answer(
+        &self,
+        replica_index: usize,
+        requested_at: Instant,
+        answer: OriginPolicy,
+        is_continued: bool,
+    ) -> bool {
         let (mut policy, log_index) = (lock_mutex(&self.policy), answer.applied_log_index);
         policy.answers.insert(replica_index, (requested_at, log_index));
+        let recorded_ids = policy.recorded_ids.entry(replica_index).or_default();
+        if !is_continued {
+            recorded_ids.clear();
+        }
+        recorded_ids.extend(&answer.revoked_token_ids);
         // The newest index among a majority decreases only when the cluster is restored from a backup.
         let is_newest_of_majority = policy.has_majority(self.config.coordinators.len())
             && policy.answers.values().all(|&(_, other_index)| other_index <= log_index);
@@ -215,12 +249,12 @@ impl AccessControl {
                 tracing::info!(phase = ?answer.phase, "the match phase has changed");
             }
             policy.log_index = log_index;
-            policy.recorded_count = answer.revoked_token_ids.len();
+            policy.newest_replica_index = Some(replica_index);
             policy.phase = Some(answer.phase);
             self.unconfirmed_restore_time.send_replace(answer.unconfirmed_restore_time);
             let set_revision = |revision: &mut u64| std::mem::replace(revision, answer.write_revision) != *revision;
             self.write_revision.send_if_modified(set_revision);
         }
-        policy.add_revocations(answer.revoked_token_ids)
+        policy.revoked_token_ids.add_ids(answer.revoked_token_ids)
     }
 }

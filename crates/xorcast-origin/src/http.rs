@@ -12,7 +12,7 @@ use axum::{Json, Router};
 use futures_util::StreamExt;
 use tokio::sync::oneshot;
 use xorcast_api::{ARCHIVE_PATH, Phase, RETENTION_PATH, REVOKED_TOKENS_PATH};
-use xorcast_cluster::NODE_REPORT_PATH;
+use xorcast_cluster::{NODE_REPORT_PATH, RevocationCursor};
 use xorcast_net::{Scope, classify_request, get_timestamp, has_same_protocol};
 use xorcast_origin_client::fill_objects::{AUTHORIZATIONS_PATH, OBJECTS_PATH, PERMISSIONS_PATH};
 use xorcast_origin_client::protocol::{MANIFESTS_PATH, UPLOAD_CHECK_PATH};
@@ -144,10 +144,11 @@ fn check_service(context: &Context) -> Result<Phase, HttpError> {
 async fn list_revoked_tokens(
     State(context): State<Arc<Context>>,
     headers: HeaderMap,
-) -> Result<Json<Vec<u64>>, HttpError> {
+) -> Result<(HeaderMap, Json<Vec<u64>>), HttpError> {
     let claims = context.access.authenticate_request(&headers)?;
     claims.require_scope(Scope::Origin).or(claims.require_scope(Scope::Viewer))?;
-    Ok(Json(context.access.list_revoked_token_ids()))
+    let (ids, cursor) = context.access.read_revocations(RevocationCursor::from_headers(&headers));
+    Ok((cursor.to_headers(), Json(ids)))
 }
 
 async fn get_metrics(State(context): State<Arc<Context>>, headers: HeaderMap) -> Result<Response, HttpError> {

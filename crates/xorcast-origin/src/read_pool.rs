@@ -1,4 +1,4 @@
-//! Runs the pacer's reads on blocking threads, in the order of their requests.
+//! Runs the pacer's reads on threads of their own, in the order of their requests. No other work can occupy those.
 //!
 //! One thread keeps up with the page cache, and waking another costs as much as a read. So further threads start only
 //! for the reads that have waited, as behind a slow or stalled disk (journal/origin-disk.md).
@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Notify;
 use xorcast_origin_core::ChunkRead;
 
@@ -32,11 +33,29 @@ struct State {
     is_monitored: bool,
 }
 
-#[derive(Default)]
 pub struct ReadPool {
+    /// Only its blocking threads are used. It is `None` only during the drop.
+    threads: Option<Runtime>,
     state: Mutex<State>,
     /// Notified after reads have completed.
     pub completion_signal: Notify,
+}
+
+impl Default for ReadPool {
+    fn default() -> Self {
+        let threads = Builder::new_current_thread().max_blocking_threads(MAX_THREADS).thread_name("read").build();
+        let threads = threads.expect("a runtime without drivers needs no resources");
+        Self { threads: Some(threads), state: Mutex::default(), completion_signal: Notify::new() }
+    }
+}
+
+impl Drop for ReadPool {
+    /// The last reference can be that of a task or of one of the threads, which must not wait for a stalled read.
+    fn drop(&mut self) {
+        if let Some(threads) = self.threads.take() {
+            threads.shutdown_background();
+        }
+    }
 }
 
 impl ReadPool {
@@ -58,7 +77,7 @@ impl ReadPool {
         for _ in 0..count.min(MAX_THREADS - state.thread_count) {
             (state.thread_count, state.starting_count) = (state.thread_count + 1, state.starting_count + 1);
             let pool = self.clone();
-            tokio::task::spawn_blocking(move || pool.run_reads());
+            self.threads.as_ref().expect("the pool is in use").spawn_blocking(move || pool.run_reads());
         }
     }
 
@@ -99,6 +118,19 @@ impl ReadPool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// journal/bugs/revocations-stop-origin-reads.md
+    #[test]
+    fn read_completes_while_other_work_occupies_every_blocking_thread() {
+        let runtime = Builder::new_current_thread().enable_time().max_blocking_threads(1).build().unwrap();
+        let (_stall, stall_end) = std::sync::mpsc::channel::<()>();
+        runtime.spawn_blocking(move || stall_end.recv());
+        runtime.block_on(async {
+            let pool = Arc::new(ReadPool::default());
+            pool.queue_read(Box::new(|| {}));
+            tokio::time::timeout(Duration::from_secs(60), pool.completion_signal.notified()).await.unwrap();
+        });
+    }
 
     #[tokio::test]
     async fn stalled_reads_delay_neither_a_later_read_nor_the_report_of_an_earlier_one() {

@@ -106,6 +106,7 @@ impl OriginServer {
         let peer_addresses: Vec<_> = peers.map(|(_, peer)| peer.http_address.clone()).collect();
         let library = Arc::new(Library::new(store, config.venue.geometry, origin_client.clone(), peer_addresses));
         let access = Arc::new(AccessControl::new(config.clone(), &data_directory));
+        tasks.spawn(access.clone().save_revocations());
         let latest_config = watch::Sender::new(config.clone());
         let archive = Arc::new(ArchiveHost::open(&data_directory));
         let replicas = ArchiveTransport::to_replicas(latest_config.subscribe(), &secrets.token, http_address)?;

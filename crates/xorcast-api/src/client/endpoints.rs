@@ -45,9 +45,22 @@ impl ApiClient {
         Ok(send_once(request.timeout(timeout)).await?.json().await?)
     }
 
+    /// The result can lack the revocations.
     pub async fn get_origin_policy(&self, known_revision: Option<u64>) -> Result<OriginPolicy, ApiError> {
-        let query = known_revision.map(|revision| format!("?known_revision={revision}")).unwrap_or_default();
-        self.get_json(&format!("/v1/origin-policy{query}")).await
+        Ok(self.query_policy(known_revision, "omits_revocations=true").await?.policy)
+    }
+
+    pub async fn fetch_policy_update(
+        &self,
+        known_revision: Option<u64>,
+        cursor: &str,
+    ) -> Result<PolicyUpdate, ApiError> {
+        self.query_policy(known_revision, &format!("revocation_cursor={cursor}")).await
+    }
+
+    async fn query_policy(&self, known_revision: Option<u64>, query: &str) -> Result<PolicyUpdate, ApiError> {
+        let revision = known_revision.map(|revision| format!("&known_revision={revision}")).unwrap_or_default();
+        self.get_json(&format!("/v1/origin-policy?{query}{revision}")).await
     }
 
     /// Returns a base revision that includes every write that was acknowledged before the call.

@@ -73,7 +73,7 @@ async fn commit_lost_revocations(context: &Context, token_ids: Vec<u64>) -> Resu
         token_ids.retain(|id| state.can_lack_writes() && !state.get_revoked_token_ids().contains(id));
     }
     if !token_ids.is_empty() {
-        tracing::warn!(?token_ids, "an origin has returned revocations that the cluster has lost");
+        tracing::warn!(id_count = token_ids.len(), "an origin has returned revocations that the cluster has lost");
         let state = context.venue.read_state().clone();
         let mut commands = list_lost_erasures(&context.secrets, &state, |id| token_ids.contains(id));
         commands.push(Command::AddRevocations(token_ids.into_iter().collect()));

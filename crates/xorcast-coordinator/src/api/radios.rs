@@ -3,7 +3,8 @@
 use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
-use xorcast_cluster::RadioReport;
+use axum::http::HeaderMap;
+use xorcast_cluster::{RadioReport, RevocationCursor};
 use xorcast_config::{ClusterConfig, ServerId, ServerRole, TrustAnchors};
 use xorcast_net::verify_certificate;
 
@@ -13,11 +14,13 @@ use crate::context::Context;
 pub async fn list_revoked_ids(
     State(context): ContextState,
     report: Result<Query<RadioReport>, QueryRejection>,
-) -> Json<Vec<u64>> {
+    headers: HeaderMap,
+) -> (HeaderMap, Json<Vec<u64>>) {
     if let Ok(Query(report)) = report {
         drop(context.monitor.radio_reports.0.send(report));
     }
-    Json(context.venue.read_state().get_revoked_token_ids().iter().copied().collect())
+    let (ids, cursor) = context.read_revocations(RevocationCursor::from_headers(&headers));
+    (cursor.to_headers(), Json(ids))
 }
 
 /// Returns a radio whose next report has a certificate that `trust` does not accept.

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::HeaderMap;
 use futures_util::FutureExt;
-use xorcast_api::{OriginPolicy, Phase, PhonePlacement, PlacementProgress, ReplicaStatus, Status};
+use xorcast_api::{OriginPolicy, Phase, PhonePlacement, PlacementProgress, PolicyUpdate, ReplicaStatus, Status};
 use xorcast_control::CommandError;
 use xorcast_diagnostics::{describe_version, list_origin_problems};
 use xorcast_net::{get_timestamp, has_same_protocol};
@@ -145,20 +145,30 @@ pub async fn get_phone_placement(
 #[derive(serde::Deserialize)]
 pub struct PolicyQuery {
     known_revision: Option<u64>,
+    #[serde(default)]
+    revocation_cursor: String,
+    #[serde(default)]
+    omits_revocations: bool,
 }
 
-pub async fn get_origin_policy(State(context): ContextState, Query(query): Query<PolicyQuery>) -> Json<OriginPolicy> {
+pub async fn get_origin_policy(State(context): ContextState, Query(query): Query<PolicyQuery>) -> Json<PolicyUpdate> {
     let mut revisions = context.venue.write_revision.subscribe();
     let next_write = revisions.wait_for(|&revision| Some(revision) != query.known_revision).map(drop);
     _ = tokio::time::timeout(xorcast_api::POLICY_POLL_INTERVAL, next_write).await;
     let applied_log_index = context.raft.get_status().applied_log_index;
-    let state = context.venue.read_state();
-    let revoked_token_ids = state.get_revoked_token_ids().iter().copied().collect();
-    let unconfirmed_restore_time = state.get_unconfirmed_restore_time();
+    let (unconfirmed_restore_time, phase, write_revision) = {
+        let state = context.venue.read_state();
+        (state.get_unconfirmed_restore_time(), state.get_phase(), state.get_write_revision())
+    };
     // In the phase closed, an origin serves only what a planner has signed.
-    let phase = if unconfirmed_restore_time.is_some() { Phase::Closed } else { state.get_phase() };
-    let write_revision = state.get_write_revision();
-    Json(OriginPolicy { applied_log_index, phase, revoked_token_ids, unconfirmed_restore_time, write_revision })
+    let phase = if unconfirmed_restore_time.is_some() { Phase::Closed } else { phase };
+    // They are read last, so that they include those of `write_revision`.
+    let revocations =
+        (!query.omits_revocations).then(|| context.read_revocations(query.revocation_cursor.parse().ok()));
+    let (revoked_token_ids, cursor) = revocations.unzip();
+    let revoked_token_ids = revoked_token_ids.unwrap_or_default();
+    let policy = OriginPolicy { applied_log_index, phase, revoked_token_ids, unconfirmed_restore_time, write_revision };
+    Json(PolicyUpdate { policy, revocation_cursor: cursor.map(|cursor| cursor.to_string()) })
 }
 
 pub async fn vote_on_origin_shares(

@@ -179,3 +179,25 @@ async fn connected_phone_serves_no_clip_after_an_archive_has_shown_a_rollback() 
     )
     .await;
 }
+
+/// journal/bugs/revocation-list-is-sent-whole.md. The list has more bytes than the body of one request may have.
+#[tokio::test]
+async fn returning_origin_gives_back_a_long_list_of_revocations_and_polls_omit_the_known_ones() {
+    run_restore_script(
+        r#"
+        xorcast backup venue.backup; stop_origins 0 1
+        seq 1000000000000001 1000000000130000 > hosts/origin-0/origin-0/revoked-tokens
+        restore_cluster 0 venue.backup --accept-data-loss; confirm_restore live; start_server origin-0
+        wait_until "call_api ${replica_urls[0]}/v1/revocations | tr , '\n' | grep -c ^ | grep -x 130000"
+        for url in ${replica_urls[0]}/v1/revocations ${origin_urls[0]}/v1/revoked-tokens; do
+            call_api $url -D headers.txt -o /dev/null
+            [[ $(call_api $url -H "$(grep -i xorcast-revocation-cursor headers.txt | tr -d '\r')") == '[]' ]]
+        done
+        call_api ${replica_urls[0]}/v1/origin-policy > policy.json
+        url=${replica_urls[0]}/v1/origin-policy?revocation_cursor=$(list_field revocation_cursor policy.json)
+        call_api -X DELETE "${replica_urls[0]}/v1/tokens/7?keep_phone_tokens=true"
+        call_api $url | grep -F '"revoked_token_ids":[7]'
+        "#,
+    )
+    .await;
+}
