@@ -4,6 +4,7 @@ mod boxes;
 mod defragment;
 mod error;
 mod fragment;
+mod nal_units;
 mod recorder;
 mod sample_table;
 mod segment;
@@ -150,6 +151,7 @@ impl Movie {
         if self.tracks.values().any(Track::has_compressed_samples) {
             let zero_runs = list_zero_runs(file, size_bytes)?;
             self.tracks.values().try_for_each(|track| track.check_zeroed_samples(&zero_runs))?;
+            self.tracks.values().try_for_each(|track| track.check_nal_units(file, &zero_runs))?;
         }
         Ok(())
     }

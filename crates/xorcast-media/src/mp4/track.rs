@@ -1,5 +1,6 @@
 //! A track's timeline, and the samples that its tables in `moov` describe.
 
+use std::io::{Read, Seek};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -7,8 +8,9 @@ use mp4_atom::{Atom, Co64, Ctts, Elst, FourCC, Hdlr, Mdhd, Stco, Stsc, Stsz, Sts
 
 use super::Mp4Error;
 use super::boxes::Container;
+use super::nal_units::find_interruption;
 use super::recorder::SampleRecorder;
-use crate::MAX_PADDING_BYTES;
+use crate::{MAX_PADDING_BYTES, MediaError};
 
 /// Formats in which no sample consists of zeros, as uncompressed silence or black does. Each group is a list of prefixes.
 const COMPRESSED_FORMATS: [&str; 4] = [
@@ -21,6 +23,7 @@ const COMPRESSED_FORMATS: [&str; 4] = [
     // Audio.
     "mp4a .mp3 Opus fLaC alac ac-3 ec-3 enca",
 ];
+const NAL_FORMATS: [&[u8; 4]; 4] = [b"avc1", b"avc3", b"hvc1", b"hev1"];
 
 pub(super) struct Track {
     pub(super) id: u32,
@@ -41,6 +44,8 @@ pub(super) struct Track {
     /// A fragment says more about its samples than `fragment_runs` holds.
     pub(super) has_fragment_annotations: bool,
     is_compressed: bool,
+    /// The samples are unencrypted H.264 or HEVC.
+    has_nal_units: bool,
     /// If `is_compressed`, the bytes of each run of samples that has any, and the size of one sample.
     compressed_runs: Vec<(Range<u64>, u64)>,
 }
@@ -87,6 +92,7 @@ impl Track {
             fragment_runs: Vec::new(),
             has_fragment_annotations: false,
             is_compressed: read_format(&stbl).is_some_and(is_compressed_format),
+            has_nal_units: read_format(&stbl).is_some_and(|format| NAL_FORMATS.iter().any(|name| format == &name[..])),
             compressed_runs: Vec::new(),
         };
         if let Some(edts) = trak.list_containers(b"edts").next() {
@@ -143,6 +149,27 @@ impl Track {
                 let offset = samples.start + zeros.start.saturating_sub(samples.start).next_multiple_of(sample_bytes);
                 if offset + sample_bytes.min(MAX_PADDING_BYTES) <= zeros.end.min(samples.end) {
                     return Err(Mp4Error::ZeroedSamples { id: self.id, offset });
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Detects zeros that are too short to reach the next sample.
+    pub(super) fn check_nal_units(
+        &self,
+        file: &mut (impl Read + Seek),
+        zero_runs: &[Range<u64>],
+    ) -> Result<(), MediaError> {
+        for (samples, sample_bytes) in self.compressed_runs.iter().filter(|_| self.has_nal_units) {
+            let mut next_start = samples.start;
+            while let Some(zeros) = zero_runs.get(zero_runs.partition_point(|zeros| zeros.start < next_start))
+                && zeros.start < samples.end
+            {
+                let start = zeros.start - (zeros.start - samples.start) % sample_bytes;
+                next_start = start + sample_bytes;
+                if let Some(offset) = find_interruption(file, start..next_start, zero_runs)? {
+                    return Err(Mp4Error::ZeroedSamples { id: self.id, offset }.into());
                 }
             }
         }

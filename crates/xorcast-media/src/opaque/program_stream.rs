@@ -10,11 +10,16 @@ const START_CODE_BYTES: u64 = 4;
 const PACKET_HEADER_BYTES: u64 = 6;
 /// A Video CD has a pack in each sector, or else only zeros.
 const VIDEO_CD_SECTOR_BYTES: u64 = 2324;
+/// A Video CD has this many zeros after each audio packet.
+const AUDIO_PADDING_BYTES: u64 = 20;
 
 #[derive(Default)]
 struct ProgramStream {
     /// A pack has started within a Video CD's sector.
     has_unaligned_pack: bool,
+    last_pack_offset: u64,
+    /// The end of the last unit.
+    end_offset: u64,
     /// Set if the last unit is the end code, which ffmpeg does not write.
     stated_end: Option<u64>,
 }
@@ -43,16 +48,18 @@ impl Container for ProgramStream {
             [0, 0, 1, END_ID, ..] => START_CODE_BYTES,
             [0, 0, 1, PACK_ID, ..] => {
                 self.has_unaligned_pack |= !offset.is_multiple_of(VIDEO_CD_SECTOR_BYTES);
+                self.last_pack_offset = offset;
                 parse_pack_header(header)?
             }
             [0, 0, 1, id, ..] if *id > PACK_ID => PACKET_HEADER_BYTES + parse_big_endian(&header[4..6]),
-            // A Video CD has 20 zeros after each audio packet. A start code has two more.
+            // A start code has two more zeros than the padding before it.
             _ => {
                 let zero_count = header.iter().position(|&byte| byte != 0)?;
                 (zero_count > 2 && header[zero_count..].starts_with(&[1, PACK_ID])).then(|| zero_count as u64 - 2)?
             }
         };
         self.stated_end = (header[3] == END_ID).then_some(offset + unit_bytes);
+        self.end_offset = offset + unit_bytes;
         Some(unit_bytes)
     }
 
@@ -61,6 +68,9 @@ impl Container for ProgramStream {
     }
 
     fn allows_zero_padding(&self) -> bool {
+        // Any stream's first pack is aligned, and can last for the whole file.
+        let pack_bytes = self.end_offset - self.last_pack_offset;
         !self.has_unaligned_pack
+            && (VIDEO_CD_SECTOR_BYTES - AUDIO_PADDING_BYTES..=VIDEO_CD_SECTOR_BYTES).contains(&pack_bytes)
     }
 }

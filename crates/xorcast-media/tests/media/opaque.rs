@@ -79,3 +79,12 @@ fn other_content_with_the_leading_bytes_of_a_video_is_opaque() {
         }
     }
 }
+
+#[test]
+fn zeros_within_the_first_pack_of_a_program_stream_are_damage() {
+    let mut bytes = encode_file("a.mpg", "");
+    let second_pack = 4 + bytes[4..].windows(4).position(|id| id == b"\0\0\x01\xba").unwrap();
+    assert!(second_pack > 8000, "the second pack is at byte {second_pack}");
+    bytes[5000..25_000].fill(0);
+    assert!(is_truncated(&bytes));
+}

@@ -53,3 +53,21 @@ fn zeros_in_a_cmaf_file_with_its_own_initialization_section_are_damage() {
     let is_valid = |bytes| check_segment(&mut Cursor::new(bytes), MediaType::Mp4, SegmentRole::Initialization).is_ok();
     assert_eq!([bytes.clone(), zero_middle(bytes)].map(is_valid), [true, false]);
 }
+
+#[test]
+fn zeros_within_one_h264_or_hevc_sample_are_damage_but_padding_is_not() {
+    let noise = "-s 1280x720 -vf scale=1280:720,noise=alls=100 -frames:v 1 -preset ultrafast";
+    for options in ["-c:v libx264", "-c:v libx264 -slices 8", "-c:v libx265 -x265-params log-level=none"] {
+        let mut bytes = encode_file("a.mp4", &format!("{noise} {options}"));
+        probe_bytes(&bytes).unwrap();
+        let middle = bytes.len() / 2;
+        bytes[middle..middle + 16_384].fill(0);
+        bytes[middle + 16_384] |= 2;
+        assert!(probe_bytes(&bytes).is_err(), "{options}");
+    }
+    // AVC-Intra pads each frame with zeros to a constant size.
+    let options = "-s 1280x720 -frames:v 2 -r 50 -pix_fmt yuv422p10le -c:v libx264 -avcintra-class 100 -tag:v avc1";
+    let bytes = encode_file("a.mp4", options);
+    assert!(bytes.split(|&byte| byte != 0).any(|zeros| zeros.len() > 16_384));
+    probe_bytes(&bytes).unwrap();
+}
