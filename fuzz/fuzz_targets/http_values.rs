@@ -23,6 +23,7 @@ libfuzzer_sys::fuzz_target!(|text: &str| {
     assert!(parse_piece_list(text).is_none_or(|pieces| format_piece_list(&pieces) == text));
     _ = (Token::from(text).read_unverified_claims(), ProxySettings::from_url(text));
     _ = (urls::VersionKey::parse_path(text), urls::parse_stream_id(text), urls::parse_request_serial(text));
+    _ = urls::parse_report(text);
     _ = serde_json::from_str::<Authorizations>(text);
     _ = (serde_json::from_str::<Publication>(text), serde_json::from_str::<ClipUpdate>(text));
 });

@@ -1,5 +1,7 @@
 //! The gateway's URLs that the API hands out.
 
+use std::time::Duration;
+
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use xorcast_coding::{format_hash, parse_hash};
 use xorcast_phone_core::ClipVersion;
@@ -97,4 +99,29 @@ pub(crate) fn format_subtitles_url(
 pub(crate) fn encode_path(path: &str) -> String {
     const RESERVED_IN_PATHS: &AsciiSet = &RESERVED_CHARACTERS.remove(b'/');
     utf8_percent_encode(path, RESERVED_IN_PATHS).to_string()
+}
+
+/// What the query of a `POST` request to a stream's URL states.
+#[derive(Clone, Copy)]
+pub(crate) enum PlayerReport {
+    Pause,
+    Resume(Duration),
+    Seek(Duration),
+}
+
+pub(crate) fn parse_report(query: &str) -> Option<PlayerReport> {
+    let (mut state, mut position) = (None, None);
+    for parameter in query.split('&') {
+        match parameter.split_once('=')? {
+            ("state", text) => state = Some(text),
+            ("position_s", text) => position = Some(Duration::try_from_secs_f64(text.parse().ok()?).ok()?),
+            _ => return None,
+        }
+    }
+    match state {
+        Some("paused") => Some(PlayerReport::Pause),
+        Some("playing") => position.map(PlayerReport::Resume),
+        Some(_) => None,
+        None => position.map(PlayerReport::Seek),
+    }
 }

@@ -18,6 +18,7 @@ mod origins;
 mod radios;
 mod rehearsal;
 mod requests;
+mod seat_map;
 mod status;
 mod stored_files;
 mod tokens;

@@ -1,7 +1,6 @@
 //! `POST` requests that tell the phone what a player will need. They return at once, unless a play is admitted again.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use hyper::StatusCode;
 use hyper::http::request::Parts;
@@ -12,35 +11,11 @@ use super::source::RouteContext;
 use super::streams::OpenStreams;
 use super::versions::parse_version_path;
 use crate::request::{RequestHandle, VersionData};
-use crate::urls::{VersionKey, parse_request_serial, parse_stream_id};
+use crate::urls::{PlayerReport, VersionKey, parse_report, parse_request_serial, parse_stream_id};
 
 pub(super) fn prefetch_clip(context: &RouteContext, clip_id: &str) -> Response {
     context.source.prefetch_clip(clip_id);
     build_empty_response()
-}
-
-#[derive(Clone, Copy)]
-enum PlayerReport {
-    Pause,
-    Resume(Duration),
-    Seek(Duration),
-}
-
-fn parse_report(query: &str) -> Option<PlayerReport> {
-    let (mut state, mut position) = (None, None);
-    for parameter in query.split('&') {
-        match parameter.split_once('=')? {
-            ("state", text) => state = Some(text),
-            ("position_s", text) => position = Some(Duration::try_from_secs_f64(text.parse().ok()?).ok()?),
-            _ => return None,
-        }
-    }
-    match state {
-        Some("paused") => Some(PlayerReport::Pause),
-        Some("playing") => position.map(PlayerReport::Resume),
-        Some(_) => None,
-        None => position.map(PlayerReport::Seek),
-    }
 }
 
 /// It has no effect unless the version with `path` is being downloaded.
