@@ -2,7 +2,6 @@
 //!
 //! The CDN has no credential. It forwards a phone's authorization, and its misses pass the pacer like any free fill.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use axum::Json;
@@ -22,10 +21,11 @@ use xorcast_origin_client::protocol::FILL_PART_SEPARATOR;
 use xorcast_proto::Hash;
 
 use crate::context::Context;
-use crate::fill::{BodyContent, load_body, parse_parts};
+use crate::fill::{BodyContent, load_body};
 use crate::http_error::{HttpError, parse_path_hash};
 use crate::offline::{get_download_purpose, is_offline_play, require_no_match};
 use crate::paced_socket::{get_connection, pace_socket};
+use crate::request_values::{parse_parts, parse_range};
 use crate::serving::{DownloadPurpose, authorize_download, build_unknown_catalog_error};
 
 /// A CDN may reuse a permission for this many seconds.
@@ -114,7 +114,8 @@ pub async fn get_object(
     }
     let connection = get_connection(&extensions);
     connection.inspect(|connection| connection.set_class(ConnectionClass::Preemptible));
-    let parts = parse_parts(&encoding_hash, &piece_list, count_object_pieces(context.config.venue.geometry))?;
+    let parts = parse_parts(&encoding_hash, &piece_list, count_object_pieces(context.config.venue.geometry))
+        .map_err(|message| HttpError::new(StatusCode::BAD_REQUEST, message))?;
     let reader = load_body(&context, &parts, BodyContent { has_digests: true, has_pieces: true }).await?;
     let object_bytes = reader.count_remaining();
     let mut response = Response::builder()
@@ -146,11 +147,4 @@ pub async fn get_object(
         chunk.slice(start..end)
     });
     Ok(response.body(Body::from_stream(chunks)).expect("the headers are ASCII"))
-}
-
-/// Returns the part of the object in a header with one byte range. Any other header is ignored, as RFC 9110 permits.
-fn parse_range(headers: &HeaderMap, object_bytes: usize) -> Option<Range<usize>> {
-    let (first, last) = headers.get(header::RANGE)?.to_str().ok()?.strip_prefix("bytes=")?.split_once('-')?;
-    let last: usize = if last.is_empty() { usize::MAX } else { last.parse().ok()? };
-    Some(first.parse().ok()?..object_bytes.min(last.saturating_add(1)))
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use axum::body::{Body, BodyDataStream};
 use axum::extract::{Request, State};
-use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
+use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use bytes::Bytes;
@@ -22,6 +22,7 @@ use crate::fill::{FREE_CHUNK_BYTES, HTTP_HEADER_BYTES};
 use crate::http_error::HttpError;
 use crate::paced_socket::{get_connection, pace_socket};
 use crate::pacer::{Command, PacedConnection};
+use crate::request_values::parse_range_start;
 
 pub async fn pace_download(
     State(context): State<Arc<Context>>,
@@ -66,11 +67,6 @@ pub async fn pace_download(
         }
     });
     Ok(Response::from_parts(parts, Body::from_stream(stream::iter([Ok(first_chunk)]).chain(later_chunks))))
-}
-
-/// Returns `N` of `Range: bytes=N-`. HTTP lets a server ignore any other range.
-fn parse_range_start(headers: &HeaderMap) -> Option<usize> {
-    headers.get(header::RANGE)?.to_str().ok()?.strip_prefix("bytes=")?.strip_suffix('-')?.parse().ok()
 }
 
 struct Download {

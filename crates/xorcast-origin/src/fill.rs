@@ -15,8 +15,7 @@ use futures_util::stream::{self, Stream, StreamExt};
 use xorcast_api::Phase;
 use xorcast_coding::digest_piece_list;
 use xorcast_origin_client::protocol::{
-    CHANNEL_HEADER, FILL_GRANT_HEADER, FILL_PART_SEPARATOR, FILL_SIGNATURE_BYTES, FillResource, MAX_FILL_PARTS,
-    get_max_fill_pieces, parse_fill_grant, parse_piece_list,
+    CHANNEL_HEADER, FILL_GRANT_HEADER, FILL_SIGNATURE_BYTES, FillResource, get_max_fill_pieces, parse_fill_grant,
 };
 use xorcast_origin_core::{ClipPieces, VerifiedFill, verify_fill};
 use xorcast_proto::{ChannelId, FetchRejection, Hash, PieceIndex};
@@ -24,10 +23,11 @@ use xorcast_proto::{ChannelId, FetchRejection, Hash, PieceIndex};
 use crate::clip::StoredClip;
 use crate::codeword::Purpose;
 use crate::context::Context;
-use crate::http_error::{HttpError, parse_path_hash};
+use crate::http_error::HttpError;
 use crate::offline::{get_download_purpose, is_offline_play, require_no_match};
 use crate::paced_socket::{get_connection, pace_socket};
 use crate::pacer::{Command, PacedConnection};
+use crate::request_values::parse_parts;
 use crate::run_blocking;
 use crate::serving::authorize_download;
 
@@ -46,7 +46,8 @@ pub async fn get_fill(
     let resource = resource
         .ok_or_else(|| HttpError::new(StatusCode::NOT_FOUND, "expected pieces, signature or digests after the hash"))?;
     let capped_fill = authorize_fill(&context, &headers)?;
-    let parts = parse_parts(&encoding_hashes, &piece_lists, get_max_fill_pieces(context.config.venue.geometry))?;
+    let parts = parse_parts(&encoding_hashes, &piece_lists, get_max_fill_pieces(context.config.venue.geometry))
+        .map_err(|message| HttpError::new(StatusCode::BAD_REQUEST, message))?;
     for (encoding_hash, _) in &parts {
         authorize_download(&context, get_download_purpose(&headers), encoding_hash).await?;
     }
@@ -98,36 +99,6 @@ pub async fn load_body(
     let reader = BodyReader { clips, pieces: pieces.into_iter(), buffer, offset: 0 };
     // Damage in the first chunk becomes a status code. Later damage aborts the body.
     Ok(reader.fill_buffer(FREE_CHUNK_BYTES).await?)
-}
-
-/// Returns at least one clip, each with at least one piece.
-pub fn parse_parts(
-    encoding_hashes: &str,
-    piece_lists: &str,
-    max_pieces: usize,
-) -> Result<Vec<(Hash, Vec<PieceIndex>)>, HttpError> {
-    let (encoding_hashes, piece_lists) =
-        (encoding_hashes.split(FILL_PART_SEPARATOR), piece_lists.split(FILL_PART_SEPARATOR));
-    let (hash_count, list_count) = (encoding_hashes.clone().count(), piece_lists.clone().count());
-    if hash_count != list_count || hash_count > MAX_FILL_PARTS {
-        let message = format!(
-            "the path has {hash_count} hashes and {list_count} piece lists; \
-             expected equal counts of at most {MAX_FILL_PARTS}"
-        );
-        return Err(HttpError::new(StatusCode::BAD_REQUEST, message));
-    }
-    let (mut parts, mut remaining_count) = (Vec::new(), max_pieces);
-    for (encoding_hash, piece_list) in encoding_hashes.zip(piece_lists) {
-        let encoding_hash = parse_path_hash(encoding_hash)?;
-        let Some(pieces) = parse_piece_list(piece_list).filter(|pieces| (1..=remaining_count).contains(&pieces.len()))
-        else {
-            let message = format!("expected non-empty base64url piece lists of at most {max_pieces} indexes in total");
-            return Err(HttpError::new(StatusCode::BAD_REQUEST, message));
-        };
-        remaining_count -= pieces.len();
-        parts.push((encoding_hash, pieces));
-    }
-    Ok(parts)
 }
 
 /// Returns `None` for a free fill.

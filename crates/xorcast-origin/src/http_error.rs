@@ -12,11 +12,11 @@ use xorcast_proto::{FetchRejection, Hash};
 
 use crate::disk_monitor::DiskFault;
 use crate::ingest::ReceiveError;
+use crate::request_values::INVALID_HASH_MESSAGE;
 use crate::store_error::StoreError;
 
 pub fn parse_path_hash(segment: &str) -> Result<Hash, HttpError> {
-    parse_hash(segment)
-        .ok_or_else(|| HttpError::new(StatusCode::BAD_REQUEST, "the hash in the path is not 64 hexadecimal digits"))
+    parse_hash(segment).ok_or_else(|| HttpError::new(StatusCode::BAD_REQUEST, INVALID_HASH_MESSAGE))
 }
 
 pub struct HttpError {

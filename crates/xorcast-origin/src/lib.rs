@@ -37,6 +37,7 @@ mod publication;
 mod read_pool;
 mod recovery_index;
 mod region;
+mod request_values;
 mod retained_clips;
 mod server;
 mod serving;
