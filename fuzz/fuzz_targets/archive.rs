@@ -31,8 +31,8 @@ impl Application for StatelessApplication {
         Box::new(|| (FORMAT_VERSION, Vec::new()))
     }
 
-    fn restore_state(&self, _: u32, _: &[u8]) -> io::Result<()> {
-        Ok(())
+    fn decode_state(&self, _: u32, _: &[u8]) -> io::Result<impl FnOnce()> {
+        Ok(|| ())
     }
 }
 

@@ -32,6 +32,9 @@ mod types;
 
 pub use election::LEADER_LEASE;
 pub use network::{PeerRequest, PeerTransport, ProgressTimer};
+/// For the fuzz targets.
+#[doc(hidden)]
+pub use network::{Request, RequestHeader};
 pub use node::{RaftNode, RaftStatus};
 pub use obstacle::Obstacle;
 pub use proposer::{ProposalQueue, Proposer};
