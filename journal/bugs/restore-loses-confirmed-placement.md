@@ -11,7 +11,9 @@ A model reviewer pointed out that a restore also ignored the replicas' directori
 After a conflict, a restore without such a directory lists the replicas' writes as unknown, and no longer says that nothing is lost. The checker's exception is gone.
 
 All replicas still confirm a report while no origin runs, and a staff write while none archives. It then has three or five copies, and a restore keeps it if one survives. If every one of those disks is lost, nothing has the write.
+A model tester saw such a restore print that nothing was lost, after both origins' disks had been full. A running origin now reports the latest write that it has heard of for 1.5 s, and a restore that lacks it says so.
+A more recent one can still be on its way to an archive, and is not confirmed. An origin that was down cannot know.
 
-**Test.** `operations::archives::placement_report_is_unconfirmed_until_an_archive_has_it` and `surviving_replica_has_the_writes_that_no_archive_has` (system), and `report_just_before_a_restore_must_not_be_forgotten` in `xorcast-fault-check`.
+**Test.** `operations::archives::placement_report_is_unconfirmed_until_an_archive_has_it`, `restore_names_the_loss_of_a_write_that_no_running_origin_could_archive` and `surviving_replica_has_the_writes_that_no_archive_has` (system), and `report_just_before_a_restore_must_not_be_forgotten` in `xorcast-fault-check`.
 
 **Cost.** The acknowledgment of a report waits for an origin's next pull, up to 0.2 s. While the running origins cannot archive, each takes its timeout of 0.5 s, and says that it is unconfirmed.

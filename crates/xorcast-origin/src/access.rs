@@ -4,6 +4,7 @@
 //! An origin that is cut off, alone or with a stale replica, therefore falls back to grants and the cap.
 //! A revocation is final. The origin stores it, and returns it to a cluster whose restore has discarded it.
 
+use std::collections::VecDeque;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -28,6 +29,8 @@ pub const POLICY_LIFETIME: Duration = Duration::from_secs(3);
 const REVOCATION_RETURN_INTERVAL: Duration = Duration::from_secs(10);
 /// The IDs of one request, which stay far below the limit on its body.
 const REVOCATION_PAGE_LENGTH: usize = 20_000;
+/// Without an archive, the replicas confirm a write after 2 s. This leaves time for the poll before and the poll after.
+const SETTLING_TIME: Duration = Duration::from_millis(1500);
 /// One token ID per line, within the data directory.
 const REVOCATIONS_FILE: &str = "revoked-tokens";
 
@@ -53,9 +56,23 @@ struct PolicyState {
     recorded_ids: FxHashMap<usize, FxHashSet<u64>>,
     /// The replica with the newest answer.
     newest_replica_index: Option<usize>,
+    /// The latest write revision after which the replicas have answered for [`SETTLING_TIME`].
+    settled_revision: u64,
+    /// The later ones, each with the time of its first answer.
+    unsettled_revisions: VecDeque<(Instant, u64)>,
 }
 
 impl PolicyState {
+    fn record_write_revision(&mut self, now: Instant, revision: u64) {
+        if self.unsettled_revisions.back().map_or(self.settled_revision, |&(_, last)| last) != revision {
+            self.unsettled_revisions.push_back((now, revision));
+        }
+        while let Some((_, revision)) = self.unsettled_revisions.pop_front_if(|(time, _)| now - *time >= SETTLING_TIME)
+        {
+            self.settled_revision = revision;
+        }
+    }
+
     /// Lists the revocations that the newest answer lacks.
     fn list_unrecorded_ids(&self) -> Vec<u64> {
         let ids = self.revoked_token_ids.get_ids();
@@ -101,6 +118,11 @@ impl AccessControl {
     pub async fn save_revocations(self: Arc<Self>) {
         let format_ids = || self.read_revocations(None).0.iter().map(|token_id| format!("{token_id}\n")).collect();
         self.revocations_file.save_changes("the revocations", format_ids).await;
+    }
+
+    /// Returns the latest write that the replicas can have confirmed without an archive, as far as this process has heard.
+    pub fn get_settled_revision(&self) -> u64 {
+        lock_mutex(&self.policy).settled_revision
     }
 
     /// Returns the phase, or `None` without recent answers from a majority.
@@ -250,6 +272,7 @@ impl AccessControl {
             }
             policy.log_index = log_index;
             policy.newest_replica_index = Some(replica_index);
+            policy.record_write_revision(Instant::now(), answer.write_revision);
             policy.phase = Some(answer.phase);
             self.unconfirmed_restore_time.send_replace(answer.unconfirmed_restore_time);
             let set_revision = |revision: &mut u64| std::mem::replace(revision, answer.write_revision) != *revision;

@@ -51,6 +51,9 @@ pub struct NodeReport {
     /// Why an origin cannot archive the log.
     #[serde(default)]
     pub archive_fault: Option<String>,
+    /// The latest write that an origin has heard of long enough for the replicas to confirm it without an archive.
+    #[serde(default)]
+    pub settled_write_revision: u64,
     /// The files in which an origin keeps log entries that a restore has discarded.
     #[serde(default)]
     pub abandoned_logs: Vec<String>,
@@ -93,6 +96,7 @@ impl NodeReport {
             connected_replicas: Vec::new(),
             is_origin_alive: Vec::new(),
             archive_fault: None,
+            settled_write_revision: 0,
             abandoned_logs: Vec::new(),
             applied_log_index: 0,
             log_write_s: 0.0,

@@ -60,7 +60,7 @@ impl RestorePlan {
             let log = backup.insert(ReplayedLog::from_backup(bytes.into(), SharedVenue::default()).await?);
             known_configs.extend(parse_stored_config(log)?);
         }
-        let Sources { mut config, known_configs, logs, is_cluster_running } =
+        let Sources { mut config, known_configs, logs, settled_write_revision, is_cluster_running } =
             read_sources(&options, known_configs).await?;
         options.secrets.check_keys(&config).map_err(io::Error::other)?;
         if let Some(backup) = &backup {
@@ -85,7 +85,15 @@ impl RestorePlan {
             )));
         };
         losses.extend(list_losses(selected_log, &config, &sources)?);
-        if options.preferred_origin.is_some() && options.replica_directories.is_empty() {
+        let read_logs = sources.iter().map(|source| &source.log).chain(&backup);
+        let read_write_revision = read_logs.map(|log| log.application.read_state().get_write_revision()).max();
+        if read_write_revision < Some(settled_write_revision) {
+            losses.push(
+                "the latest writes, of which an origin has heard, but which none has archived; name a replica's data \
+                 directory with --replica"
+                    .to_owned(),
+            );
+        } else if options.preferred_origin.is_some() && options.replica_directories.is_empty() {
             losses.push("any write that only the replicas have; name their data directories with --replica".to_owned());
         }
         let (name, log) = match selected_index.map(|index| sources.remove(index)) {

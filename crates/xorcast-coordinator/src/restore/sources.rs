@@ -78,6 +78,8 @@ pub struct Sources {
     /// What the logs and the running servers have, of any revision.
     pub known_configs: Vec<ClusterConfig>,
     pub logs: Logs,
+    /// The highest [`xorcast_rollout::NodeReport::settled_write_revision`] of the running origins.
+    pub settled_write_revision: u64,
     /// Some replica is ready, so the archives can still grow.
     pub is_cluster_running: bool,
 }
@@ -108,7 +110,10 @@ pub async fn read_sources(options: &RestoreOptions, mut known_configs: Vec<Clust
             known_configs.extend(parse_stored_config(&source.log)?);
         }
         if !adopt_later_config(&mut config, &known_configs) {
-            return Ok(Sources { config, known_configs, logs, is_cluster_running: survey.replicas.has_ready_server() });
+            let revisions = survey.origins.list_samples().map(|(_, sample)| sample.report.settled_write_revision);
+            let settled_write_revision = revisions.max().unwrap_or_default();
+            let is_cluster_running = survey.replicas.has_ready_server();
+            return Ok(Sources { config, known_configs, logs, settled_write_revision, is_cluster_running });
         }
     }
 }

@@ -403,3 +403,22 @@ async fn surviving_replica_has_the_writes_that_no_archive_has() {
     )
     .await;
 }
+
+/// journal/bugs/restore-loses-confirmed-placement.md. The origins run, but only copies of their archives are readable.
+#[tokio::test]
+async fn restore_names_the_loss_of_a_write_that_no_running_origin_could_archive() {
+    run_restore_script(
+        r#"
+        publish_clip foul; wait_for_archives; stop_origins 0 1
+        for index in 0 1; do mv hosts/origin-$index/origin-$index/archive archive-$index; done
+        touch hosts/origin-0/origin-0/archive; start_server origin-0
+        xorcast clip take-down foul; revision=$(call_api ${replica_urls[0]}/v1/origin-policy | list_field write_revision -)
+        wait_until "call_api ${origin_urls[0]}/v1/node | grep 'settled_write_revision.:$revision,'"
+        kill_replicas 0 1 2
+        restore_archives() { xorcast restore --dry-run --archive 0=archive-0/log.redb --archive 1=archive-1/log.redb "$@"; }
+        restore_archives > losses.txt; grep 'which none has archived' losses.txt
+        restore_archives --replica $(get_directory 0) > losses.txt; if grep 'which none has archived' losses.txt; then false; fi
+        "#,
+    )
+    .await;
+}
