@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use xorcast_planner::MAX_BRIEF_SUSPENSION;
 use xorcast_proto::{Progress, RequestId, Timestamp};
 
 use super::context::Context;
@@ -52,7 +53,10 @@ impl RequestReopener {
         };
         let is_advancing = |id| self.deficits.get(&id).is_some_and(|&(_, time)| now - time < STALL_TIMEOUT);
         let needs_renewal = |id| context.state.get_request_deadline(id).is_none_or(|time| now - time >= RENEWAL_AGE);
-        let acceptances = requests.active_requests.values().map(|request| &request.accepted.acceptance.payload);
+        // A silent play stays active until its last deadline, but its reservation has ended.
+        let reserved_requests =
+            requests.active_requests.values().filter(|request| now - request.last_progress_at < MAX_BRIEF_SUSPENSION);
+        let acceptances = reserved_requests.map(|request| &request.accepted.acceptance.payload);
         let requests: Vec<_> = acceptances
             .filter(|acceptance| now <= acceptance.get_last_deadline() || is_advancing(acceptance.request))
             .filter(|acceptance| needs_renewal(acceptance.request))

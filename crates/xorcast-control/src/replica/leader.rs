@@ -17,7 +17,7 @@ const MAX_ALLOCATION_DELAY: Duration = Duration::from_secs(30);
 /// The optimizer runs again if its result has not been applied after this long.
 const ALLOCATION_COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
-/// A request stays open for between one and two times this long after its deadline.
+/// A request stays open for between one and two times this long after its end.
 const REQUEST_RETENTION: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
@@ -72,7 +72,7 @@ impl LeaderDuties {
             return;
         }
         self.next_check_at = now + CHECK_INTERVAL;
-        if state.get_earliest_deadline().is_some_and(|deadline| now - deadline > 2 * REQUEST_RETENTION) {
+        if state.get_earliest_end().is_some_and(|end| now - end > 2 * REQUEST_RETENTION) {
             proposals.propose_command(Command::ExpireRequests { deadline_before: now - REQUEST_RETENTION }, outputs);
         }
         // Requests can continue beyond the forecast burst without limit.

@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use xorcast_admission::ReservationState;
 use xorcast_coding::hash_encoding;
 use xorcast_proto::{Acceptance, ContentId, Hash, MAX_OPEN_REQUESTS_PER_PHONE, RequestId, RequestSerial, Timestamp};
 
-use super::VenueState;
+use super::{OpenRequest, VenueState};
+use crate::CommandLevel;
 
 /// Every crashed phone leaves its requests, so the oldest beyond this count are dropped.
 const MAX_EXPIRED_REQUEST_COUNT: usize = 1 << 16;
@@ -36,10 +38,29 @@ impl VenueState {
         }
     }
 
+    /// Returns the time after which the request no longer needs its record. That is its last deadline, or for a play,
+    /// the earlier end of its reservation. A planner that serves the play afterwards reopens it.
+    fn get_end(&self, id: RequestId, request: &OpenRequest) -> Timestamp {
+        if request.play.is_none() || self.command_level < CommandLevel::VERSION_0_6 {
+            return request.get_last_deadline();
+        }
+        let released_at = self.get_reservation(id).map_or(request.deadline, |known| match &known.state {
+            ReservationState::Active => request.get_last_deadline(),
+            ReservationState::Silent(work) => work.expires_at,
+            ReservationState::Released => known.heard_at,
+        });
+        released_at.clamp(request.deadline, request.get_last_deadline())
+    }
+
+    pub(crate) fn get_earliest_end(&self) -> Option<Timestamp> {
+        self.open_requests.iter().map(|(&id, request)| self.get_end(id, request)).min()
+    }
+
     pub(super) fn expire_requests(&mut self, deadline_before: Timestamp) {
-        let requests = Vec::from_iter(
-            self.open_requests.extract_if(.., |_, request| request.get_last_deadline() < deadline_before),
-        );
+        let ended_requests =
+            self.open_requests.iter().filter(|&(&id, request)| self.get_end(id, request) < deadline_before);
+        let ids = Vec::from_iter(ended_requests.map(|(&id, _)| id));
+        let requests = Vec::from_iter(ids.iter().filter_map(|id| self.open_requests.remove_entry(id)));
         let has_unowned_request = requests.iter().any(|(id, _)| !self.has_phone_record(id.phone));
         for (id, request) in requests {
             let Some((content, encoding_hash)) = self.identify_file(request.content) else { continue };

@@ -387,11 +387,6 @@ impl VenueState {
             .next()
             .is_some_and(|(id, _)| id.phone == phone)
     }
-
-    /// A play counts with its last deadline.
-    pub fn get_earliest_deadline(&self) -> Option<Timestamp> {
-        self.open_requests.values().map(OpenRequest::get_last_deadline).min()
-    }
 }
 
 impl PlacementView for VenueState {

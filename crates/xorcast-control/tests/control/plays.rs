@@ -10,10 +10,13 @@ use crate::venue::create_publication;
 
 /// Publishes a version of a clip of 60 s.
 fn publish_version(cluster: &mut Cluster, seed: u32) {
+    publish_with_duration(cluster, seed, Duration::from_secs(60));
+}
+
+fn publish_with_duration(cluster: &mut Cluster, seed: u32, duration: Duration) {
     let mut publication = create_publication("long", seed, None);
     let manifest = &mut publication.manifest.payload;
-    manifest.playback =
-        Some(Playback::at_constant_rate(manifest.geometry, manifest.size_bytes, Duration::from_secs(60)));
+    manifest.playback = Some(Playback::at_constant_rate(manifest.geometry, manifest.size_bytes, duration));
     manifest.stripe_hashes = vec![Hash::default(); manifest.list_segments().len()];
     cluster.state.apply(&Command::Publish(vec![publication]));
 }
@@ -100,5 +103,25 @@ fn only_a_play_with_its_own_acceptance_resumes_after_a_takedown() {
     ];
     for (serial, play) in (4..).zip(refused_plays) {
         assert_eq!(request_play(&mut cluster, serial, play), Err(RefusalReason::UnknownClip), "serial {serial}");
+    }
+}
+
+/// See journal/bugs/killed-play-blocks-operator.md.
+#[test]
+fn play_of_a_killed_or_silent_app_is_not_open_after_a_minute() {
+    for is_killed in [true, false] {
+        let mut cluster = Cluster::start();
+        cluster.state.apply(&Command::RaiseCommandLevel(xorcast_control::CommandLevel::VERSION_0_6));
+        publish_with_duration(&mut cluster, 100, Duration::from_secs(2700));
+        request_play(&mut cluster, 1, PlayRequest::default()).unwrap();
+        cluster.suspend_phone(0);
+        for replica in (0..3).filter(|_| is_killed) {
+            let session = cluster.nodes[replica].sessions.remove(&0).unwrap();
+            cluster.close_session(session, replica);
+        }
+        cluster.advance_ms(20_000);
+        assert_eq!(cluster.state.count_open_requests(), 1);
+        cluster.advance_ms(40_000);
+        assert_eq!(cluster.state.count_open_requests(), 0, "is_killed is {is_killed}");
     }
 }
