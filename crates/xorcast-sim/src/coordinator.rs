@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use xorcast_control::{Command, ControlConfig, Output, ProposalId, Replica, VenueState};
+use xorcast_control::{Command, CommandLevel, ControlConfig, Output, ProposalId, Replica, VenueState};
 use xorcast_proto::{ReplicaIndex, Timestamp};
 use xorcast_workload::{EventKind, PartitionDirection, ReplicaTarget};
 
@@ -77,8 +77,10 @@ impl<'a> Coordinator<'a> {
                 retired_keys: Vec::new(),
             })
         };
+        let mut state = VenueState::default();
+        state.apply(&Command::RaiseCommandLevel(CommandLevel::SUPPORTED));
         let view = ClusterView {
-            state: VenueState::default(),
+            state,
             configs: (0..replica_count).map(build_config).collect(),
             statuses: vec![ReplicaStatus::default(); replica_count.into()],
             stale_states: vec![None; replica_count.into()],
