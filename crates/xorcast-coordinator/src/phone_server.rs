@@ -18,7 +18,8 @@ use xorcast_net::{
     AcceptPolicy, Acceptor, Claims, DatagramPath, MessageReader, MessageSender, MessageWriter, ReceiveError,
     accept_client, get_timestamp,
 };
-use xorcast_proto::{Capability, CoordinatorMessage, PhoneId, PhoneMessage};
+use xorcast_proto::timing::TOKEN_GRACE_PERIOD;
+use xorcast_proto::{Capability, CoordinatorMessage, PhoneId, PhoneMessage, RefusalReason, RequestId};
 
 use crate::attendance::{record_attendance, record_revoked_phone};
 use crate::catalog_feed::CatalogFeed;
@@ -27,7 +28,7 @@ use crate::input_lag::measure_input_lag;
 use crate::phone_table::{Connection, SessionState, Transport};
 use crate::phone_updates::{push_configs, send_config};
 use crate::proofs::ProofService;
-use crate::session_review::review_sessions;
+use crate::session_review::{check_expiry, has_expired, review_sessions};
 
 /// Limit on a phone's message. The largest is a placement report of the whole catalog.
 const MAX_MESSAGE_BYTES: usize = 512 << 10;
@@ -35,6 +36,8 @@ const MAX_MESSAGE_BYTES: usize = 512 << 10;
 const MAX_QUEUED_BYTES: usize = 1 << 20;
 /// Limit on the unhandled datagrams of one phone.
 const MAX_QUEUED_DATAGRAMS: usize = 16;
+/// Only an app that does not know `TokenExpired` sees this `retry_after`.
+const EXPIRED_TOKEN_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// Limit on the sum of [`get_message_cost`] over one second.
 const MAX_COST_PER_SECOND: usize = 2000;
 /// A connection is closed when its data has been unacknowledged for this long. TCP's backoff would otherwise stall it
@@ -81,11 +84,13 @@ pub async fn serve_phones(
         context.venue.wait_for_restore_confirmation().await;
         stream.set_user_timeout(USER_TIMEOUT);
         session += 1;
-        let acceptor = acceptor.clone().with_clock_lead(context.health.clock_state.borrow().get_possible_lead());
+        let clock_lead = context.health.clock_state.borrow().get_possible_lead();
+        let acceptor = acceptor.clone().with_clock_lead(clock_lead + TOKEN_GRACE_PERIOD);
         let (context, phone_runtime) = (context.clone(), Handle::current());
         let services = Services { catalog: catalog.clone(), proofs: proofs.clone() };
         handshake_runtime.spawn(async move {
             let authorize = |claims| {
+                check_expiry(&context.health, &context.venue, &claims)?;
                 context.check_revocation(&claims).inspect_err(|_| record_revoked_phone(&context, claims))?;
                 Ok((claims.require_phone()?, claims))
             };
@@ -134,7 +139,7 @@ async fn serve_connection(
     send_config(&context.venue, &context.secrets, &context.configs.get_latest(), claims, &sender);
     context.deliver_session_outputs(&mut outputs).await;
     sender.send(&services.catalog.build_summary_message());
-    let result = forward_messages(&context, &services, &session, (reader, &sender), &path).await;
+    let result = forward_messages(&context, &services, (phone, &claims), &session, (reader, &sender), &path).await;
     // `Ok` means that the sender has closed, which a timeout in a write also causes.
     if !session.lock().activity.is_disconnected()
         && result.as_ref().err().is_none_or(|error| matches!(error.downcast_ref(), Some(ReceiveError::Io(_))))
@@ -153,6 +158,7 @@ async fn serve_connection(
 async fn forward_messages(
     context: &Arc<Context>,
     services: &Services,
+    (phone, claims): (PhoneId, &Claims),
     session: &Mutex<SessionState>,
     (mut reader, sender): (MessageReader, &MessageSender),
     path: &DatagramPath,
@@ -182,10 +188,21 @@ async fn forward_messages(
                 PhoneMessage::RequestProof { range, is_urgent } => {
                     services.proofs.answer_request(context, (range, is_urgent), sender)
                 }
-                PhoneMessage::Rehearsal(report) => {
-                    let phone = session.lock().router.get_phone();
-                    context.monitor.rehearsal.record_report(phone, report);
+                PhoneMessage::Rehearsal(report) => context.monitor.rehearsal.record_report(phone, report),
+                // A phone repeats an accepted request if its cache has fewer pieces than the admission assumed.
+                PhoneMessage::Request { serial, .. }
+                    if has_expired(&context.health, claims)
+                        && !context.venue.read_state().is_request_resumable(RequestId { phone, serial }) =>
+                {
+                    sender.send(&CoordinatorMessage::TokenExpired);
+                    let reason = RefusalReason::Unavailable;
+                    sender.send(&CoordinatorMessage::Refused {
+                        serial,
+                        reason,
+                        retry_after: EXPIRED_TOKEN_RETRY_DELAY,
+                    });
                 }
+                PhoneMessage::Prefetch { .. } if has_expired(&context.health, claims) => {}
                 PhoneMessage::Echo { id } => _ = sender.send(&CoordinatorMessage::EchoReply { id }),
                 message => session.lock().router.handle_message(message, &mut outputs)?,
             }

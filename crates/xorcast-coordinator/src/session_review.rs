@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use xorcast_control::{Phase, ReviewedSession, SessionAction, SessionLimits};
-use xorcast_net::{AcceptPolicy, get_timestamp};
+use xorcast_net::{AcceptPolicy, Claims, TokenError, get_timestamp};
 use xorcast_proto::CoordinatorMessage;
 
 use crate::configs::Configs;
@@ -43,13 +43,30 @@ pub async fn review_sessions(
 }
 
 fn close_unauthorized_connections(health: &Health, venue: &SharedVenue, phones: &PhoneTable) {
-    let now = get_timestamp() - health.clock_state.borrow().get_possible_lead();
     let revoked_ids = venue.read_state().get_revoked_token_ids().clone();
+    let mut expired_sessions = Vec::new();
     phones.visit_connections(|connection| {
-        if connection.claims.expires_at <= now || connection.claims.is_revoked(|id| revoked_ids.contains(id)) {
+        if connection.claims.is_revoked(|id| revoked_ids.contains(id)) {
             connection.sender.close();
+        } else if has_expired(health, &connection.claims) {
+            expired_sessions.push((connection.claims, connection.sender.clone()));
         }
     });
+    for (claims, sender) in expired_sessions {
+        if check_expiry(health, venue, &claims).is_err() {
+            sender.close();
+        }
+    }
+}
+
+pub fn has_expired(health: &Health, claims: &Claims) -> bool {
+    claims.expires_at <= get_timestamp() - health.clock_state.borrow().get_possible_lead()
+}
+
+/// A phone whose token has expired can have a connection while it has an open request, and gets no new one.
+pub fn check_expiry(health: &Health, venue: &SharedVenue, claims: &Claims) -> Result<(), TokenError> {
+    let has_open_request = || claims.require_phone().is_ok_and(|phone| venue.read_state().has_open_request(phone));
+    if has_expired(health, claims) && !has_open_request() { Err(TokenError::Expired) } else { Ok(()) }
 }
 
 fn disconnect_idle_phones(

@@ -6,9 +6,10 @@ use std::time::Duration;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
-use xorcast_net::{AcceptPolicy, AcceptedStream, Acceptor, ConnectError, ConnectionClass, accept_client};
+use xorcast_net::{AcceptPolicy, AcceptedStream, Acceptor, Claims, ConnectError, ConnectionClass, accept_client};
 use xorcast_origin_client::protocol::MAX_REQUEST_BYTES;
 use xorcast_origin_core::{OriginOutput, verify_request};
+use xorcast_proto::timing::TOKEN_GRACE_PERIOD;
 
 use crate::context::Context;
 use crate::pacer::Command;
@@ -26,6 +27,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_BUFFERED_BYTES: usize = 48 << 10;
 
 pub async fn serve_fetches(context: Arc<Context>, listener: TcpListener, acceptor: Acceptor) {
+    let acceptor = acceptor.with_clock_lead(TOKEN_GRACE_PERIOD);
     let mut connections = JoinSet::new();
     loop {
         let (stream, peer) = accept_client(&listener, FETCH_ACCEPT_POLICY).await;
@@ -43,7 +45,11 @@ pub async fn serve_fetches(context: Arc<Context>, listener: TcpListener, accepto
 
 async fn serve_connection(context: &Context, acceptor: &Acceptor, stream: AcceptedStream) -> Result<(), ConnectError> {
     let handle = stream.get_connection();
-    let authorize = |claims| Ok((claims, context.access.check_claims(claims)?.require_phone()?));
+    // The token only identifies the phone. Each fetch needs a grant or an acceptance, which has its own expiry.
+    let authorize = |claims: Claims| {
+        let claims = Claims { expires_at: claims.expires_at + TOKEN_GRACE_PERIOD, ..claims };
+        Ok((claims, context.access.check_claims(claims)?.require_phone()?))
+    };
     let ((claims, phone), mut reader, mut writer) = acceptor.accept(stream, MAX_REQUEST_BYTES, authorize).await?;
     // The first request takes a round trip, like a step of the handshake.
     handle.set_class(ConnectionClass::Anonymous);

@@ -29,6 +29,7 @@ pub enum SessionMessage {
     Catalog(Box<CatalogMessage>),
     DatagramKey(DatagramKey),
     ConfigChanged(Box<ConfigUpdate>),
+    TokenExpired,
 }
 
 /// Calls `get_phone` only for a message to the placement, so that an order takes no lock here.
@@ -49,6 +50,7 @@ pub fn route_message<P: Deref<Target = Phone>>(
         CoordinatorMessage::Catalog(message) => SessionMessage::Catalog(message),
         CoordinatorMessage::DatagramKey(key) => SessionMessage::DatagramKey(key),
         CoordinatorMessage::ConfigChanged(update) => SessionMessage::ConfigChanged(update),
+        CoordinatorMessage::TokenExpired => SessionMessage::TokenExpired,
         Assignment(_)
         | AssignmentChanged { .. }
         | ContentsRetired(_)

@@ -378,6 +378,9 @@ pub enum CoordinatorMessage {
     /// Sent on connecting and on each change, while requests defer the next allocation.
     #[n(27)]
     ContentsRetired(#[n(0)] Box<RetirementNotice>),
+    /// Precedes the refusal of a new request on a connection that stays open only for the phone's accepted requests.
+    #[n(71)]
+    TokenExpired,
     /// Answers `Echo` at once.
     #[n(40)]
     EchoReply {

@@ -46,6 +46,8 @@ pub const ORIGIN_KEEPALIVE_INTERVAL: Duration = Duration::from_millis(150);
 pub const ORIGIN_TIMEOUT: Duration = Duration::from_millis(450);
 /// A phone closes its connection to an origin after this long without a byte.
 pub const ORIGIN_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+/// A phone's token identifies it for this long after its expiry, so that its accepted requests and plays can finish.
+pub const TOKEN_GRACE_PERIOD: Duration = Duration::from_hours(24);
 /// TCP, TLS and authentication take one round trip each.
 pub const HANDSHAKE_ROUND_TRIPS: u32 = 3;
 

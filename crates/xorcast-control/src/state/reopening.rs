@@ -25,7 +25,7 @@ impl VenueState {
     }
 
     /// Returns whether the request has been admitted, and its phone has not closed it.
-    pub(crate) fn is_request_resumable(&self, id: RequestId) -> bool {
+    pub fn is_request_resumable(&self, id: RequestId) -> bool {
         self.open_requests.contains_key(&id) || self.expired_requests.contains_key(&id)
     }
 

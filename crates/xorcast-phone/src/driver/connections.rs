@@ -9,7 +9,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use xorcast_config::Address;
-use xorcast_net::{Backoff, ConnectError, DatagramClient, MessageReader, ReceiveError, get_timestamp};
+use xorcast_net::{Backoff, ConnectError, DatagramClient, MessageReader, ReceiveError, Token, get_timestamp};
 use xorcast_origin_client::{FetchClient, FetchEvent};
 use xorcast_phone_core::{ConnectionLiveness, OriginIndex, RoutedMessage, SessionMessage, route_message};
 use xorcast_proto::timing::{HANDSHAKE_ROUND_TRIPS, STATUS_INTERVAL};
@@ -116,7 +116,7 @@ impl super::Driver {
                     }
                     let tester = ConnectionTester::default();
                     let result = tokio::select! {
-                        result = self.receive_replica_messages(replica, reader, &datagrams, &tester, &liveness) => result,
+                        result = self.receive_replica_messages(replica, &credentials.token, reader, &datagrams, &tester, &liveness) => result,
                         () = sender.wait_until_closed() => Err(ReceiveError::Closed),
                         attempt = tester.wait_for_replacement(&mut resumptions, &sender, connect_replacement) => {
                             replacement = Some(attempt);
@@ -244,6 +244,7 @@ impl super::Driver {
     async fn receive_replica_messages(
         &self,
         replica: ReplicaIndex,
+        token: &Token,
         mut reader: MessageReader,
         datagrams: &DatagramClient,
         tester: &ConnectionTester,
@@ -275,6 +276,7 @@ impl super::Driver {
                     }
                     SessionMessage::EchoReply { id } => tester.record_answer(id),
                     SessionMessage::Catalog(message) => self.catalog.handle_message(replica, *message),
+                    SessionMessage::TokenExpired => self.handle_token_expiry(replica, token),
                     SessionMessage::DatagramKey(key) => datagrams.set_key(&key),
                     SessionMessage::ConfigChanged(update) => self.apply_config_update(replica, *update),
                 },

@@ -244,6 +244,17 @@ impl Driver {
         self.fail_requests(rejection.into(), |request| is_revoked || !request.is_accepted());
     }
 
+    /// `replica` keeps its connection with `token` only for the accepted requests.
+    pub(super) fn handle_token_expiry(&self, replica: ReplicaIndex, token: &Token) {
+        let rejection = Rejection::Token(TokenError::Expired);
+        self.handle_rejection(replica, token, rejection);
+        if *token == self.get_credentials().token {
+            self.fail_requests(rejection.into(), |request| !request.is_accepted());
+        } else {
+            self.network_changes.send_replace(());
+        }
+    }
+
     /// `replica` has refused a connection with `token`. That is ignored if the phone has since got another token.
     pub(super) fn handle_rejection(&self, replica: ReplicaIndex, token: &Token, rejection: Rejection) {
         if matches!(rejection, Rejection::Token(TokenError::Expired | TokenError::InvalidSignature)) {
