@@ -47,8 +47,14 @@ async fn invalid_tokens_cannot_fill_fetch_or_upload() {
             FillClient::new(config, &token).unwrap().download_pieces(&clip.hash, &[0], None).await,
             cause,
         );
-        assert!(!is_fetch_served(&cluster, &mut FetchClient::new(config, token).unwrap(), &clip).await);
+        // A valid grant outlasts the token, so that an accepted request can finish.
+        let is_served = is_fetch_served(&cluster, &mut FetchClient::new(config, token).unwrap(), &clip).await;
+        assert_eq!(is_served, cause == TokenError::Expired, "{cause}");
     }
+    let claims = Claims::new(Scope::Phone(PHONE), Duration::ZERO);
+    let expires_at = claims.expires_at - xorcast_proto::timing::TOKEN_GRACE_PERIOD;
+    let token = Token::issue(Claims { expires_at, ..claims }, &cluster.setup.coordinator.token_key);
+    assert!(!is_fetch_served(&cluster, &mut FetchClient::new(config, token).unwrap(), &clip).await);
     for (token, cause) in list_invalid_tokens(&cluster, Scope::Editor) {
         assert_error_names(
             Publisher::new(config, &token).unwrap().upload_clip(&clip.content.clone().into(), None).await,
