@@ -155,10 +155,14 @@ impl VenueState {
         let now = conditions.proposed_at;
         let reduced_command = self.remove_unneeded_posters(command);
         let command = reduced_command.as_ref().unwrap_or(command);
+        let outdated_poster_ids = self.list_outdated_posters(command);
         let result = self.catalog.check_availability(command, now).and_then(|()| self.try_apply(command));
         self.write_revisions.record_api_write(command, result.is_err(), self.command_level);
         let Ok(Response::Published(versions)) = result else { return result };
         self.catalog.end_past_embargoes(command, now);
+        for clip_id in outdated_poster_ids {
+            self.catalog.clips.get_mut(clip_id).expect("the clip has been published").poster = None;
+        }
         let describe_version =
             |version: &ClipVersion| self.describe_version(&self.catalog.versions[&version.content].clip_id, version);
         Ok(Response::Clips(versions.iter().map(describe_version).collect()))
@@ -181,6 +185,20 @@ impl VenueState {
             publication.details.poster = None;
         }
         Some(Command::Publish(publications))
+    }
+
+    /// Lists the clips whose generated poster shows a file that `command` replaces, and that get no other from it.
+    fn list_outdated_posters<'a>(&self, command: &'a Command) -> Vec<&'a String> {
+        let Command::Publish(publications) = command else { return Vec::new() };
+        let is_outdated = |Publication { clip_id, manifest, details, .. }: &&Publication| {
+            let stored_poster = self.catalog.clips.get(clip_id).and_then(|clip| clip.poster.as_ref());
+            let stored_hash = self.catalog.get_current(clip_id).map(|entry| entry.version.manifest.payload.clip_hash);
+            self.command_level >= CommandLevel::VERSION_0_6
+                && details.poster.is_none()
+                && stored_poster.is_some_and(|(_, poster)| poster.is_generated())
+                && stored_hash != Some(manifest.payload.clip_hash)
+        };
+        publications.iter().filter(is_outdated).map(|publication| &publication.clip_id).collect()
     }
 
     fn apply_batch(

@@ -86,6 +86,9 @@ async fn generated_poster_follows_its_video_and_a_chosen_one_stays() {
         wait_until 'xorcast clip list --json | grep has_generated_poster'
         xorcast clip replace replay blue.mp4
         wait_for_color 0 0 255
+        xorcast clip replace replay blue.mp4 --no-generate --json | grep '"poster_bytes": [0-9]'
+        xorcast clip replace replay red.mp4 --no-generate --json | grep -m1 poster_bytes | grep null
+        xorcast clip replace replay blue.mp4 --no-generate
         xorcast clip update replay --poster poster.jpg
         xorcast clip replace replay red.mp4 --title Recut
         wait_until "curl -fsS $(grep -om1 'http://[^"]*' phone.events)/catalog | grep Recut"
