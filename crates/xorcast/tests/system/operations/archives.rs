@@ -422,3 +422,27 @@ async fn restore_names_the_loss_of_a_write_that_no_running_origin_could_archive(
     )
     .await;
 }
+
+/// Each history adds another origin 2. The origins that know the first addition are stopped during the second.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn restore_after_a_conflict_names_the_configuration_that_it_discards() {
+    run_restore_script(
+        r#"
+        add_origin() {
+            cp hosts/app/cluster.toml .; table=$(grep -m1 -A2 -Fx '[[origins]]' cluster.toml)
+            echo "${table//127.0.0.1/$1}" >> cluster.toml; xorcast config apply
+        }
+        wait_for_archives; kill_replicas 0 1 2; stop_origins 0; stop_process ${pids[radio-0]}
+        for index in 0 1 2; do cp -r $(get_directory $index) earlier-$index; done
+        start_replicas 0 1 2; add_origin 127.0.0.2; wait_for_status 'Archive lag: .* 0 log entries at origin 1'
+        kill_replicas 0 1 2; stop_origins 1
+        roll_back_disk_images; start_replicas 0 1 2; start_server origin-0
+        add_origin 127.0.0.3; wait_for_status 'Archive lag: +0 log entries at origin 0'
+        kill_replicas 0 1 2; stop_origins 0
+        xorcast restore --dry-run $archive_options --prefer-origin 1 > losses.txt
+        grep -E 'of the configuration, which changes `origin 2` from 127.0.0.[23].* to 127.0.0.[23]' losses.txt
+        "#,
+    )
+    .await;
+}

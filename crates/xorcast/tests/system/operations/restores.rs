@@ -201,3 +201,25 @@ async fn returning_origin_gives_back_a_long_list_of_revocations_and_polls_omit_t
     )
     .await;
 }
+
+#[tokio::test]
+async fn every_phone_stores_a_lost_clip_that_is_published_again() {
+    run_restore_script(
+        r#"
+        wait_for_pieces() {
+            check_catalogs goal; content=$(list_field content catalog-0.json)
+            for id in 1 2 3 4; do
+                wait_until "call_api ${replica_urls[0]}/v1/phones/$id | grep -E 'content.:$content,[^}]*prefix_length.:[1-9]'"
+            done
+        }
+        for id in 1 2 3 4; do
+            xorcast token issue phone --phone-id $id > phone-$id.token
+            phone=phone-$id start_phone --config hosts/app/cluster.toml
+        done
+        xorcast backup venue.backup; publish_clip goal; wait_for_pieces
+        restore_cluster 0 venue.backup --accept-data-loss; confirm_restore placement
+        xorcast clip publish goal.bin; wait_for_pieces
+        "#,
+    )
+    .await;
+}
