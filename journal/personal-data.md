@@ -34,4 +34,4 @@ With real servers that were restarted with their clocks a day later each time, b
 
 ## Limits
 
-The 180 days are not configurable. redb reuses freed pages, but does not overwrite them. An enrolment that commits over 1.5 s after its phone's revocation leaves a record with the ID, the cell and the quota, until it expires or the erasure is repeated.
+The 180 days are not configurable. redb reuses freed pages, but does not overwrite them. [Other tokens and late enrolments](bugs/erased-phone-enrols-again.md) are covered from command level 2.

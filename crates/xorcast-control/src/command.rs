@@ -29,6 +29,17 @@ pub enum Command {
         token_id: u64,
         now: Timestamp,
     },
+    /// Like `RecordTokenRequest`, for a token of `phone`, which an erasure of that phone then revokes.
+    RecordPhoneTokenRequest {
+        token_id: u64,
+        phone: PhoneId,
+        now: Timestamp,
+    },
+    /// Applies `command` only if the token is not revoked.
+    WithToken {
+        token_ids: TokenIds,
+        command: Box<Command>,
+    },
     /// Ends [`xorcast_api::TokenRenewal::is_suspended`].
     ResumeTokenRenewal,
     /// Publishes all clips or none. A clip whose current version has the same hash keeps that version.
@@ -126,7 +137,7 @@ pub enum Command {
     /// Adds token IDs and group IDs whose revocation the log has lost. They include their descendants.
     AddRevocations(Vec<u64>),
     ConfirmRestore,
-    /// Removes everything about a phone, and revokes its token.
+    /// Removes everything about a phone, and revokes its known tokens.
     ErasePhone(PhoneId),
     /// Removes the records of the phones that have been absent for too long. It has no effect within a day of the last.
     BeginDay {

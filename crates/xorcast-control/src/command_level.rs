@@ -29,6 +29,7 @@ impl CommandLevel {
             _ if get_level(command) > self => Err(CommandError::OutdatedReplica),
             Command::ApiWrite { command, .. }
             | Command::WhileIdle { command, .. }
+            | Command::WithToken { command, .. }
             | Command::InMatch { command, .. } => self.check_levels(command, get_level),
             _ => Ok(()),
         }
@@ -39,6 +40,7 @@ impl CommandLevel {
 fn get_own_level(command: &Command) -> CommandLevel {
     match command {
         Command::Admit { requested_at: Some(_), .. } => CommandLevel::VERSION_0_6,
+        Command::RecordPhoneTokenRequest { .. } | Command::WithToken { .. } => CommandLevel::VERSION_0_6,
         _ => CommandLevel::default(),
     }
 }

@@ -8,7 +8,7 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use xorcast_cluster::{CoordinatorSecrets, RevocationCursor, RevocationLog, create_node_report};
 use xorcast_config::ClusterConfig;
-use xorcast_control::{CellInput, CellStatistics, Output, ReplicaInput};
+use xorcast_control::{CellInput, CellStatistics, Command, CommandError, CommandLevel, Output, ReplicaInput, Response};
 use xorcast_net::{Claims, TokenCache, TokenError};
 use xorcast_origin_core::ShareVoter;
 use xorcast_proto::{CoordinatorMessage, PhoneId, Timestamp};
@@ -126,6 +126,20 @@ impl Context {
         self.metrics.sent_traffic.record_message(message, self.phones.send_message(phone, message));
     }
 
+    /// Makes an enrolment depend on the token of its connection, so that a late one creates no record of an erased phone.
+    /// Fails if that connection has closed. Other commands are returned unchanged.
+    fn bind_enrolment(&self, command: Command) -> Result<Command, CommandError> {
+        match command {
+            Command::Enrol { phone, .. } if *self.venue.command_level.lock() >= CommandLevel::VERSION_0_6 => {
+                let mut token_ids = None;
+                self.phones.visit_connection(phone, |own| token_ids = Some((own.claims.id, own.claims.group_id)));
+                let token_ids = token_ids.ok_or(CommandError::NotEnrolled(phone))?;
+                Ok(Command::WithToken { token_ids, command: Box::new(command) })
+            }
+            _ => Ok(command),
+        }
+    }
+
     /// Delivers `output` without waiting.
     pub fn deliver_output(self: &Arc<Self>, output: Output) {
         match output {
@@ -143,6 +157,10 @@ impl Context {
                 self.links[usize::from(replica.0)].heartbeat.send_replace(Some(heartbeat));
             }
             Output::Propose { id, command } => {
+                let command = match self.bind_enrolment(command) {
+                    Ok(command) => command,
+                    Err(error) => return self.deliver_output(id.into_output(Response::Rejected(error))),
+                };
                 // A deferrable command waits on purpose, which would hide the latency of admissions.
                 let (context, start_time) = (self.clone(), (!SharedVenue::is_deferrable(&command)).then(Instant::now));
                 self.proposer.submit_command(&command, move |response| {

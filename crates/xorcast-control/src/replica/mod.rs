@@ -262,6 +262,8 @@ impl Replica {
         self.detector.commits.record_commit(now, serial);
         self.reports.handle_commit(serial, &response, outputs);
         match self.proposals.complete_proposal(now, serial, outputs) {
+            // The connection has closed, or its token is revoked.
+            Some((_, Command::Enrol { .. })) if matches!(response, Response::Rejected(_)) => {}
             Some((phone, Command::Enrol { ticket_cell, quota_bytes, options, .. })) => {
                 let enrolment = Enrolment { ticket_cell, quota_bytes, options };
                 match answer_enrolment(now, &self.config, state, phone, enrolment) {

@@ -5,9 +5,10 @@ use std::collections::{BTreeSet, VecDeque};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use xorcast_api::{TokenRenewal, TokenScope, get_phone_group_id};
-use xorcast_proto::Timestamp;
+use xorcast_proto::{PhoneId, Timestamp};
 
 use super::VenueState;
+use crate::TokenIds;
 
 /// Covers two requests of each phone in the largest venue.
 const MAX_TOKEN_REQUEST_COUNT: usize = 1 << 18;
@@ -18,6 +19,9 @@ pub(super) struct IssuedTokens {
     issue_times: FxHashMap<u64, Timestamp>,
     /// The keys of `issue_times`, oldest first.
     token_ids: VecDeque<u64>,
+    /// The phone of each of those tokens, until its record is removed. Command level 1 does not record it.
+    #[serde(default, skip_serializing_if = "FxHashMap::is_empty")]
+    phones: FxHashMap<u64, PhoneId>,
     /// See [`TokenRenewal::is_suspended`].
     pub(super) is_renewal_suspended: bool,
 }
@@ -33,15 +37,40 @@ impl IssuedTokens {
         if let Some(&issued_at) = self.issue_times.get(&token_id) {
             return issued_at;
         }
-        if self.token_ids.len() == MAX_TOKEN_REQUEST_COUNT {
-            self.token_ids.pop_front().map(|oldest_id| self.issue_times.remove(&oldest_id));
+        if self.token_ids.len() == MAX_TOKEN_REQUEST_COUNT
+            && let Some(oldest_id) = self.token_ids.pop_front()
+        {
+            self.issue_times.remove(&oldest_id);
+            self.phones.remove(&oldest_id);
         }
         self.token_ids.push_back(token_id);
         *self.issue_times.entry(token_id).or_insert(now)
     }
+
+    /// Like [`Self::record_request`]. A repeated request does not bring back a phone that has been erased since.
+    pub(super) fn record_phone_request(&mut self, token_id: u64, phone: PhoneId, now: Timestamp) -> Timestamp {
+        if !self.issue_times.contains_key(&token_id) {
+            self.phones.insert(token_id, phone);
+        }
+        self.record_request(token_id, now)
+    }
+
+    /// Lists the ID and the phone of each recent token.
+    pub(super) fn list_phone_tokens(&self) -> impl Iterator<Item = (u64, PhoneId)> {
+        self.phones.iter().map(|(&token_id, &phone)| (token_id, phone))
+    }
+
+    /// `is_kept` gets a token's phone and the time of its issue.
+    pub(super) fn retain_phones(&mut self, is_kept: impl Fn(PhoneId, Timestamp) -> bool) {
+        self.phones.retain(|token_id, &mut phone| is_kept(phone, self.issue_times[token_id]));
+    }
 }
 
 impl VenueState {
+    pub(super) fn is_token_revoked(&self, (token_id, group_id): TokenIds) -> bool {
+        group_id.into_iter().chain([token_id]).any(|id| self.revoked_token_ids.contains(&id))
+    }
+
     /// Returns whether a token with this ID has been requested recently, is listed, has connected, or has issued such a token.
     pub fn is_token_known(&self, token_id: u64) -> bool {
         self.list_known_token_ids().any(|known_id| known_id == token_id)

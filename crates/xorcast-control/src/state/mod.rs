@@ -186,6 +186,13 @@ impl VenueState {
             Command::RecordTokenRequest { token_id, now } => {
                 return Ok(Response::TokenIssuedAt(self.issued_tokens.record_request(token_id, now)));
             }
+            Command::RecordPhoneTokenRequest { token_id, phone, now } => {
+                return Ok(Response::TokenIssuedAt(self.issued_tokens.record_phone_request(token_id, phone, now)));
+            }
+            Command::WithToken { token_ids, .. } if self.is_token_revoked(token_ids) => {
+                return Err(CommandError::RevokedIssuer);
+            }
+            Command::WithToken { ref command, .. } => return self.try_apply(command),
             Command::ResumeTokenRenewal => self.issued_tokens.is_renewal_suspended = false,
             Command::Publish(ref publications) => {
                 self.limit_retired_versions();

@@ -50,6 +50,11 @@ impl VenueState {
             let expired = records.iter().filter(|(_, (_, last_day))| *day - last_day > PHONE_RETENTION_DAYS);
             let phones = expired.map(|(&phone, _)| phone).collect();
             self.remove_phones(&phones);
+            // A phone that has never connected has only its tokens.
+            let records = &self.retention.records;
+            self.issued_tokens.retain_phones(|phone, issued_at| {
+                records.contains_key(&phone) || now - issued_at < DAY * PHONE_RETENTION_DAYS
+            });
         }
     }
 
@@ -72,17 +77,20 @@ impl VenueState {
         self.phones.entries.contains_key(&phone) || self.get_record_id(phone).is_some()
     }
 
-    /// Also revokes the token of the phone's latest connection, with which it would enrol again at once.
+    /// Also revokes the phone's recent tokens and that of its latest connection, with which it would enrol again.
     pub(super) fn erase_phone(&mut self, phone: PhoneId) {
+        let tokens = self.issued_tokens.list_phone_tokens().filter(|&(_, owner)| owner == phone);
+        self.revoked_token_ids.extend(tokens.map(|(token_id, _)| token_id));
         self.revoked_token_ids.extend(self.attendance.get_token_id(phone));
         self.revoked_token_ids.extend(self.get_record_id(phone).map(|record_id| record_id ^ ERASURE_MASK));
         self.remove_phones(&[phone].into());
     }
 
-    /// Returns the commands that remove the records of the phones for which `is_erased` holds. They revoke no token,
-    /// because the fan can have returned with a new one, and the erasure's own revocations cover the others.
+    /// Returns the commands that remove the records of the phones for which `is_erased` holds. They revoke no token of
+    /// a phone that has connected, because the fan can have returned with a new one, and the erasure's own revocations cover the others.
     pub fn list_erasure_commands(&self, is_erased: impl Fn(PhoneId) -> bool) -> Vec<Command> {
-        let phones = BTreeSet::from_iter(self.phones.entries.keys().chain(self.retention.records.keys()).copied());
+        let mut phones = BTreeSet::from_iter(self.phones.entries.keys().chain(self.retention.records.keys()).copied());
+        phones.extend(self.issued_tokens.list_phone_tokens().map(|(_, phone)| phone));
         let mut commands = Vec::new();
         let mut markers = Vec::new();
         for phone in phones.into_iter().filter(|&phone| is_erased(phone)) {
@@ -128,6 +136,7 @@ impl VenueState {
         }
         self.remove_unowned_requests();
         if !phones.is_empty() {
+            self.issued_tokens.retain_phones(|phone, _| !phones.contains(&phone));
             // Planners then read all of their phones' records again.
             self.changed_phones.clear();
             self.placement_revision += 1;

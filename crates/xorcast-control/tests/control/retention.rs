@@ -83,3 +83,39 @@ fn erasure_before_or_after_the_expiry_of_a_request_leaves_no_id() {
         assert!(!has_fan_id(&state), "is_erased_first: {is_erased_first}");
     }
 }
+
+/// journal/bugs/erased-phone-enrols-again.md
+#[test]
+fn erased_phone_enrols_with_none_of_its_earlier_tokens() {
+    let mut state = VenueState::default();
+    let request_token = |token_id, phone| Command::RecordPhoneTokenRequest { token_id, phone, now: Timestamp(0) };
+    let enrol_fan = |token_id| {
+        let command =
+            Command::Enrol { phone: FAN, ticket_cell: CellId(0), quota_bytes: 1, options: Default::default() };
+        Command::WithToken { token_ids: (token_id, None), command: Box::new(command) }
+    };
+    for (token_id, phone) in [(10, FAN), (11, FAN), (20, OTHER_FAN)] {
+        state.apply(&request_token(token_id, phone));
+    }
+    connect_phone(&mut state, FAN, 10);
+    for command in [Command::ErasePhone(FAN), enrol_fan(10), enrol_fan(11), request_token(11, FAN)] {
+        state.apply(&command);
+        assert!(!has_fan_id(&state), "{command:?}");
+    }
+    assert!(!state.get_revoked_token_ids().contains(&20));
+
+    state.apply(&request_token(12, FAN));
+    state.apply(&enrol_fan(12));
+    assert!(state.has_phone_record(FAN), "a fan can return with a new token");
+}
+
+#[test]
+fn id_of_a_phone_that_never_connects_is_kept_for_180_days() {
+    let mut state = VenueState::default();
+    state.apply(&Command::RecordPhoneTokenRequest { token_id: 10, phone: FAN, now: Timestamp(0) });
+    connect_phone(&mut state, OTHER_FAN, 20);
+    for (day, is_kept) in [(179, true), (180, false)] {
+        state.apply(&Command::BeginDay { now: Timestamp(0) + Duration::from_hours(24 * day) });
+        assert_eq!(has_fan_id(&state), is_kept, "{day}");
+    }
+}

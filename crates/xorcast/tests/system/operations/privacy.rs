@@ -68,3 +68,19 @@ async fn next_fan_has_no_consent_and_a_wipe_leaves_no_interrupted_write() {
     )
     .await;
 }
+
+/// journal/bugs/erased-phone-enrols-again.md
+#[tokio::test]
+async fn erasure_revokes_a_token_with_which_the_phone_has_not_connected() {
+    run_cluster_script(
+        r#"
+        start_hosts; wait_until "grep 'raising the command level' coordinator-?.log"; xorcast clip list
+        for name in phone spare; do xorcast token issue phone --phone-id 7 > $name.token; done
+        start_phone --no-radio; wait_until "call_api ${replica_urls[0]}/v1/phones/7"
+        xorcast erase --phone-id 7; stop_process $phone_pid
+        phone=spare start_phone --no-radio; wait_until 'grep -i revoked spare.events'
+        expect_error 404 call_api ${replica_urls[0]}/v1/phones/7
+        "#,
+    )
+    .await;
+}
