@@ -88,11 +88,20 @@ pub(crate) fn format_poster_url(gateway_url: &str, clip_id: &str, poster_hash: &
 pub(crate) fn format_subtitles_url(
     gateway_url: &str,
     clip_id: &str,
+    version: u32,
     subtitles: &xorcast_proto::ListedSubtitles,
 ) -> String {
     let [encoded_id, language] =
         [clip_id, &subtitles.language].map(|text| utf8_percent_encode(text, RESERVED_CHARACTERS));
-    format!("{gateway_url}/subtitles/{language}/{encoded_id}?hash={}", &format_hash(&subtitles.file.hash)[..16])
+    format!(
+        "{gateway_url}/subtitles/{language}/{encoded_id}?version={version}&hash={}",
+        &format_hash(&subtitles.file.hash)[..16]
+    )
+}
+
+/// Returns the version in the query of [`format_subtitles_url`].
+pub(crate) fn parse_subtitles_version(query: &str) -> Option<u32> {
+    query.split('&').find_map(|parameter| parameter.strip_prefix("version="))?.parse().ok()
 }
 
 /// Percent-encodes each component of `path`.

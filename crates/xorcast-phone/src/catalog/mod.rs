@@ -14,14 +14,16 @@ mod store;
 mod synchronization;
 mod types;
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures_util::stream::{self, Stream};
+use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use xorcast_coding::Listing;
 use xorcast_net::get_timestamp;
-use xorcast_proto::{ListedClip, ListedFile, ListingRevision, ListingSummary, PieceMap, Rendition};
+use xorcast_proto::{ContentId, ListedClip, ListedFile, ListingRevision, ListingSummary, PieceMap, Rendition};
 
 use self::confirmation::ConfirmationRecord;
 use self::currency::Currency;
@@ -56,6 +58,8 @@ struct Shared {
     subscriber_count: watch::Sender<usize>,
     /// Signals that the app has read the listing.
     listing_read: Notify,
+    /// The `publication_index` for the content ID in each listed URL that the app has got, where the two differ.
+    publications_of_urls: Mutex<BTreeMap<ContentId, u32>>,
     store: CatalogStore,
     storage: Weak<DiskStorage>,
     registry: Arc<Registry>,
@@ -87,6 +91,7 @@ impl Catalog {
             currency: Currency::default(),
             subscriber_count: watch::Sender::default(),
             listing_read: Notify::new(),
+            publications_of_urls: Mutex::default(),
             store,
             storage: Arc::downgrade(storage),
             registry: registry.clone(),
@@ -157,6 +162,21 @@ impl Catalog {
         Some((clip.clip_id, version))
     }
 
+    /// Like [`Self::find_listed_version`], for a listed URL. That outlasts a new layout or new segments, which give its
+    /// version another content ID.
+    pub(crate) fn find_version_of_url(&self, key: VersionKey) -> Option<(String, ClipVersion)> {
+        self.find_listed_version(key).or_else(|| {
+            let content = key.content?;
+            let publication_index = self.0.publications_of_urls.lock().get(&content).copied().unwrap_or(content.0);
+            let is_named = |clip: &ListedClip| {
+                clip.publication_index == publication_index && clip.original.clip_hash == key.clip_hash
+            };
+            let clip = self.get_listing().list_clips().find(is_named)?;
+            let version = describe_original(&clip);
+            Some((clip.clip_id, version))
+        })
+    }
+
     pub(crate) fn watch_subscriber_count(&self) -> watch::Receiver<usize> {
         self.0.subscriber_count.subscribe()
     }
@@ -193,6 +213,9 @@ impl Catalog {
 
     fn describe_clip(&self, clip: ListedClip) -> CatalogClip {
         let registry = &self.0.registry;
+        if clip.original.content.0 != clip.publication_index {
+            self.0.publications_of_urls.lock().insert(clip.original.content, clip.publication_index);
+        }
         let describe_file = |(rendition, file): (Rendition, &ListedFile)| {
             let (starts_from_cache, cached_share) =
                 if registry.has_whole_clip(file.clip_hash) { (true, 1.0) } else { self.measure_cache(file) };
@@ -201,7 +224,7 @@ impl Catalog {
         };
         let describe_subtitles = |subtitles: &xorcast_proto::ListedSubtitles| CatalogSubtitles {
             language: subtitles.language.clone(),
-            url: format_subtitles_url(&registry.gateway_url, &clip.clip_id, subtitles),
+            url: format_subtitles_url(&registry.gateway_url, &clip.clip_id, clip.version, subtitles),
         };
         let original = describe_file((Rendition::Original, &clip.original));
         let low_rendition = clip.low_rendition.as_ref().map(|file| describe_file((Rendition::Low, file)));

@@ -6,9 +6,11 @@ use futures_util::stream::{self, StreamExt};
 use hyper::StatusCode;
 use serde::Serialize;
 
+use super::authorization::build_outdated_error;
 use super::body::{build_full_body, build_streamed_body};
 use super::names::decode_clip_id;
 use super::response::{HttpError, Response, VALID_HEADERS, start_response};
+use crate::urls::parse_subtitles_version;
 use crate::{Catalog, CatalogClip};
 
 /// A read waits this long for a current listing, unless the phone is offline and has stored clips.
@@ -22,12 +24,12 @@ struct CatalogBody {
 }
 
 /// Returns `None` if `path` is not one of the catalog's.
-pub(super) async fn route_request(catalog: Catalog, path: &str) -> Option<Result<Response, HttpError>> {
+pub(super) async fn route_request(catalog: Catalog, path: &str, query: &str) -> Option<Result<Response, HttpError>> {
     match path {
         "/catalog" => Some(Ok(build_listing_response(catalog).await)),
         "/catalog/events" => Some(Ok(build_events_response(catalog))),
         _ => Some(match path.strip_prefix("/subtitles/").and_then(|path| path.split_once('/')) {
-            Some((language, encoded_id)) => build_subtitles_response(catalog, encoded_id, language).await,
+            Some((language, encoded_id)) => build_subtitles_response(catalog, encoded_id, language, query).await,
             None => build_poster_response(catalog, path.strip_prefix("/posters/")?).await,
         }),
     }
@@ -60,8 +62,18 @@ async fn build_poster_response(catalog: Catalog, encoded_id: &str) -> Result<Res
         .expect(VALID_HEADERS))
 }
 
-async fn build_subtitles_response(catalog: Catalog, encoded_id: &str, language: &str) -> Result<Response, HttpError> {
-    let text = catalog.get_subtitles(&decode_clip_id(encoded_id)?, language).await;
+async fn build_subtitles_response(
+    catalog: Catalog,
+    encoded_id: &str,
+    language: &str,
+    query: &str,
+) -> Result<Response, HttpError> {
+    let clip_id = decode_clip_id(encoded_id)?;
+    let text = catalog.get_subtitles(&clip_id, language).await;
+    let listed_version = catalog.find_current_version(&clip_id).map(|listed| listed.version);
+    if parse_subtitles_version(query).is_some_and(|version| Some(version) != listed_version) {
+        return Err(build_outdated_error());
+    }
     let text = text.map_err(|error| HttpError::new(StatusCode::SERVICE_UNAVAILABLE, error))?;
     let text = text.ok_or_else(|| HttpError::new(StatusCode::NOT_FOUND, "the catalog has no such subtitles"))?;
     Ok(start_response(StatusCode::OK, "text/vtt; charset=utf-8").body(build_full_body(text)).expect(VALID_HEADERS))

@@ -66,7 +66,8 @@ impl Router {
         } else if path == "/consent" {
             change_consent(context, request, can_change_consent).await
         } else if let Some(catalog) = context.source.get_catalog()
-            && let Some(result) = catalog::route_request(catalog.clone(), path).await
+            && let Some(result) =
+                catalog::route_request(catalog.clone(), path, request.uri.query().unwrap_or_default()).await
         {
             result
         } else {

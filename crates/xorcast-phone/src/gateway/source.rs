@@ -9,6 +9,7 @@ use hyper::Method;
 use hyper::http::request::Parts;
 use parking_lot::Mutex;
 use serde::Serialize;
+use xorcast_proto::ContentId;
 
 use super::pins::Pins;
 use crate::request::{Registry, RequestHandle, VersionData};
@@ -50,6 +51,8 @@ pub(super) struct RouteContext {
     pub source: Box<dyn ClipSource>,
     pub registry: Arc<Registry>,
     pub pins: Arc<Pins>,
+    /// The content ID that has been admitted for the one in a listed URL, where the two differ.
+    pub admitted_contents: Mutex<BTreeMap<ContentId, ContentId>>,
     /// The latest request for each clip ID, which a player's probes, ranges and reconnections share while it is open.
     requests_by_clip: Mutex<BTreeMap<String, Weak<RequestHandle>>>,
 }
@@ -57,7 +60,14 @@ pub(super) struct RouteContext {
 impl RouteContext {
     pub fn new(source: impl ClipSource, registry: Arc<Registry>, pins: Arc<Pins>) -> Arc<Self> {
         let (source, requests_by_clip) = (Box::new(source), Mutex::default());
-        Arc::new_cyclic(|this| Self { this: this.clone(), source, registry, pins, requests_by_clip })
+        Arc::new_cyclic(|this| Self {
+            this: this.clone(),
+            source,
+            registry,
+            pins,
+            admitted_contents: Mutex::default(),
+            requests_by_clip,
+        })
     }
 
     /// Joins the clip's open download if its version is still current, or else waits for a new admission.

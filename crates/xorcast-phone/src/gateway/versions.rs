@@ -25,7 +25,9 @@ pub(super) async fn serve_version(
     path: &str,
     is_catalog_url: bool,
 ) -> Result<Response, HttpError> {
-    let (key, file_path) = parse_version_path(path)?;
+    let (url_key, file_path) = parse_version_path(path)?;
+    let admitted_content = url_key.content.and_then(|content| context.admitted_contents.lock().get(&content).copied());
+    let key = VersionKey { content: admitted_content.filter(|_| is_catalog_url).or(url_key.content), ..url_key };
     let stream_kind = parse_stream_id(path).map(PinKind::Stream);
     if request.method == Method::DELETE {
         if let Some(serial) = parse_request_serial(path) {
@@ -48,17 +50,17 @@ pub(super) async fn serve_version(
         }
         None if is_catalog_url => {
             let catalog = context.source.get_catalog().ok_or_else(build_outdated_error)?;
-            let (clip_id, version) = catalog.find_listed_version(key).ok_or_else(build_outdated_error)?;
+            let (clip_id, version) = catalog.find_version_of_url(url_key).ok_or_else(build_outdated_error)?;
             let response = answer_without_content(request, version, file_path);
             if (response.is_some() || request.method == Method::HEAD) && catalog.synchronize_listing().await? {
-                catalog
+                let latest = catalog
                     .find_current_version(&clip_id)
-                    .filter(|latest| key.matches(latest))
+                    .filter(|latest| is_same_version(latest, &version))
                     .ok_or_else(build_outdated_error)?;
                 if let Some(response) = response {
                     return response;
                 }
-                match open_held_version(context, key) {
+                match open_held_version(context, VersionKey { content: Some(latest.content), ..key }) {
                     Ok(reader) => reader,
                     Err(_) if version.media_type == MediaType::HlsPlaylist && !catalog.is_hls_archive(&clip_id) => {
                         return hls::answer_for_lone_playlist(context, request, version, file_path, None);
@@ -66,7 +68,7 @@ pub(super) async fn serve_version(
                     Err(_) => return Ok(hls::describe_unknown_file(version)),
                 }
             } else {
-                open_listed_version(context, request, key, clip_id).await?
+                open_listed_version(context, request, url_key, clip_id, &version).await?
             }
         }
         None => {
@@ -119,18 +121,27 @@ fn open_held_version(context: &RouteContext, key: VersionKey) -> Result<VersionR
     }
 }
 
+/// For two versions of one clip. Their content IDs differ after a new layout or new segments.
+fn is_same_version(left: &ClipVersion, right: &ClipVersion) -> bool {
+    left.version == right.version && left.clip_hash == right.clip_hash
+}
+
 /// `HEAD` pins nothing, so its download ends with the response.
 async fn open_listed_version(
     context: &RouteContext,
     request: &Parts,
-    key: VersionKey,
+    url_key: VersionKey,
     clip_id: String,
+    listed: &ClipVersion,
 ) -> Result<VersionReader, HttpError> {
     let (version, data) = context.request_current_version(&clip_id).await?;
-    if !key.matches(&version) {
+    if !is_same_version(&version, listed) {
         return Err(build_outdated_error());
     } else if request.method == Method::HEAD {
         return Ok(context.open_reader(version, data));
+    }
+    if let Some(content) = url_key.content.filter(|&content| content != version.content) {
+        context.admitted_contents.lock().insert(content, version.content);
     }
     Ok(context.open_pinned_reader(Pin { kind: PinKind::Version, clip_id, version, data }))
 }

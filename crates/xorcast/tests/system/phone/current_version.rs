@@ -7,7 +7,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use xorcast_harness::{NodeId, PhoneOptions, wait_until};
 use xorcast_net::build_loopback_client;
-use xorcast_phone::Phone;
+use xorcast_phone::{CatalogClip, Phone};
 
 use super::*;
 
@@ -294,5 +294,44 @@ async fn only_what_the_app_holds_is_served_without_a_majority_or_after_an_embarg
     phone.update_credentials(options.cluster, options.token)?;
     wait_until("the new listing", TIMEOUT, async || Ok(phone.get_catalog().list_clips().is_empty())).await?;
     assert_eq!(fetch_statuses(&reads).await?, [200, 404, 404, 404]);
+    Ok(())
+}
+
+/// Runs `xorcast clip` with `arguments`, and waits until the phone lists another URL for the clip "0". Returns that clip.
+async fn change_listed_url(cluster: &LocalCluster, phone: &Phone, arguments: &[&str]) -> Result<CatalogClip> {
+    let find_url = || phone.get_catalog().find_clip("0").map(|clip| clip.url);
+    let old_url = find_url();
+    let mut command = tokio::process::Command::new(XORCAST);
+    let output = command.arg("clip").args(arguments).current_dir(cluster.get_directory()).output().await?;
+    anyhow::ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    wait_until("the new URL", TIMEOUT, async || Ok(find_url() != old_url)).await?;
+    phone.get_catalog().find_clip("0").context("the clip is not listed")
+}
+
+/// journal/bugs/listed-url-names-content.md
+#[tokio::test]
+async fn listed_urls_outlast_new_segments_and_the_subtitles_url_no_replacement() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let cluster = start_cluster(0).await?;
+    let phone = Phone::start(cluster.build_app_options(PHONE, 0)).await?;
+    let publish_version = async |seed| {
+        std::fs::write(cluster.get_directory().join("0"), generate_clip("", seed).content)?;
+        let text = format!("WEBVTT\n\n00:01.000 --> 00:02.000\n{seed}\n");
+        std::fs::write(cluster.get_directory().join("0.en.vtt"), text)?;
+        change_listed_url(&cluster, &phone, &["publish", "0", "--subtitles", "0.en.vtt"]).await
+    };
+    let first = publish_version(0).await?;
+    let second = change_listed_url(&cluster, &phone, &["segment", "0", "--duration", "60"]).await?;
+    change_listed_url(&cluster, &phone, &["segment", "0", "--duration", "90"]).await?;
+    for url in [&first.url, &second.url] {
+        assert_eq!(fetch_statuses(&[("HEAD", url)]).await?, [200]);
+        assert!(build_loopback_client().get(url).send().await?.bytes().await? == generate_clip("", 0).content);
+    }
+    let reads = [&first.url, &second.url, &first.subtitles[0].url].map(|url| ("GET", url.as_str()));
+    assert_eq!(fetch_statuses(&reads).await?, [200; 3]);
+
+    let replacement = publish_version(1).await?;
+    assert_eq!(fetch_statuses(&reads).await?, [200, 200, 404]);
+    assert_eq!(fetch_statuses(&[("GET", &replacement.subtitles[0].url)]).await?, [200]);
     Ok(())
 }
