@@ -32,5 +32,5 @@ A time without an offset needs `--time-zone`, and a date alone is refused: "unti
 
 ## Limits
 
-A phone that is connected to a minority of the replicas deletes nothing, and plays nothing, until the majority returns. A phone that was offline when the time was set or shortened does not know it.
+A phone that reaches only a minority now [deletes expired clips too](bugs/offline-expiry-conditions.md). A phone that was offline when the time was set or shortened does not know it.
 An offline phone's completed clips stay in the app's hands until it releases them.

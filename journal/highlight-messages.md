@@ -36,7 +36,7 @@ A fifth also needs an eviction that covers several highlights. Loopback sends an
 ## Costs
 
 - A new clip appears in a phone's listing with its assignment, about 1.3 s later than before, and after 6 s if a burst defers the allocation meanwhile. A takedown does not wait.
-- A phone whose connection to its planner has died silently gets no announcement until its next `Status` shows that.
+- A phone whose connection to its planner had died silently got no announcement until its next `Status` showed that. The standbys therefore [announce the listing again](bugs/cut-planner-hides-takedown.md).
 - A phone trusts its replica for the proof, as it does for the encoding hash. A completed clip is still verified against the origin's manifest.
 - A request during a highlight's broadcast waits one round trip for leases, as in an idle cell.
 
