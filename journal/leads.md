@@ -28,7 +28,7 @@ Suspicions of independent model testers and developers that no test has confirme
 | Kickoff | The reset of all fills may cause a burst of TLS handshakes |
 | Radios | An address that completes TLS but rejects the hello may win every race against the restored radio's address |
 | Media | An `-ss … -c copy` cut of an MPEG-TS file with open groups of pictures did not play in Chromium. One short MPEG program stream with a zeroed middle passed; at an equal size, such a file, or a RealMedia or NUT file, gets only a warning. Only ffmpeg's files have been tried, and no playlist in Safari, AVPlayer or ExoPlayer |
-| Restores | Two histories can add different origins at one index. A merge may stop a radio that only phones reach, if it has moved only its port or is behind NAT. The merge after a match may stop servers if only an outdated origin has returned. If radios run at both addresses, a merge supersedes the move. After repeating a lost publication, half of the phones reported empty ones |
+| Restores | Two histories can add different origins at one index: a restore [now lists](bugs/conflict-restore-omits-replacement.md) the one that it discards. After a lost publication is repeated, all four phones of a test store it; the empty reports of an earlier run did not recur. The other leads concerned merges, which are gone |
 | Moves | With three origins, a probe may erase a failover's record. A dead radio could not be moved in `live`. |
 | Partitions | With `replicas_per_phone = 2`, a takeover 9 s after a long partition made 30 requests late once. A partial partition at a round trip of 400 ms made one late in two runs. All were on busy cores |
 | Admission | A mover with eight requests finished after up to 19.9 s. Movers may lack a reserve for a clip that is popular in one cell only; a wider reserve was dropped because seed 4391 then served 33% instead of 37%. Four slow phones of 36 once seemed to halve the admissions. Two seeds serve 17 and 22% fewer requests, probably because of the reserves for whole phones. `merge_demands` keeps reused phone slots, so it may combine different phones. Relays may evict pieces that delayed orders need |

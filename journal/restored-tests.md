@@ -133,7 +133,7 @@ Some of those restorations, and one later change, were still weaker:
 These promises of 0.4.0 ended with their mechanisms, so their tests stay removed:
 
 - **The download limit.** The old workloads now download 22% of a quota with whole clips for every tenth clip. For the most popular tenth in batches of 15, they download 135% with `coded`, and 409% with whole clips.
-- **Knowledge of returning origins.** After `--accept-data-loss` with all origins stopped, a token that was issued after the backup outlasts its issuer's revocation. With a `cluster.toml` from before a `keys retire`, the retired keys are valid again. Both were reproduced.
+- **Knowledge of returning origins.** After `--accept-data-loss` with all origins stopped, a token that was issued after the backup outlasts its issuer's revocation. With a `cluster.toml` from before a `keys retire`, the retired keys are valid again. Both were reproduced. 0.6.0 [keeps that promise again](bugs/restore-without-origins-revives-credentials.md), and has the tests.
 - **Unchanged tutorials.** Those of earlier releases now run only with the changelog's steps: `--accept-data-loss`, and a closed match for moves and keys.
 - **Lost addresses.** With two of three replicas' disks and all origins lost, the recovery token can no longer take a backup. The remedy in `status`, empty origins at the same addresses, works.
 

@@ -38,7 +38,7 @@ pub use network::{Request, RequestHeader};
 pub use node::{RaftNode, RaftStatus};
 pub use obstacle::Obstacle;
 pub use proposer::{ProposalQueue, Proposer};
-pub use replay::{ReplayedLog, select_longest_archive};
+pub use replay::{ReplayedLog, check_backup_identity, select_longest_archive};
 pub use runtime::JoinOnDrop;
 pub use storage::{ClusterIdentity, FORMAT_VERSION, has_replica_state, is_directory_unused};
 pub use types::{Application, StateEncoder};

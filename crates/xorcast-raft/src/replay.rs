@@ -24,11 +24,13 @@ use crate::types::{Application, Entry, LogId, Snapshot, to_log_id, to_position};
 
 impl<A: Application> RaftNode<A> {
     /// Returns a backup of everything that this replica has applied. It needs no space on the replica's disk.
-    pub async fn create_backup(&self) -> io::Result<Vec<u8>> {
+    /// The backup names the cluster of `identity`.
+    pub async fn create_backup(&self, identity: Option<ClusterIdentity>) -> io::Result<Vec<u8>> {
         let raft = self.raft.get().ok_or_else(|| io::Error::other("Raft has not started"))?;
         let builder = raft.with_state_machine(|machine| Box::pin(std::future::ready(machine.capture_snapshot())));
         let (builder, generation) = (builder.await.map_err(io::Error::other)?, self.get_generation());
-        run_blocking(move || encode_snapshot(&builder.encode_state(Some(generation)))).await
+        let key_hash = identity.map(|identity| identity.key_hash);
+        run_blocking(move || encode_snapshot(&builder.encode_state(Some(generation), key_hash))).await
     }
 }
 
@@ -183,11 +185,21 @@ impl<A: Application> ReplayedLog<A> {
         }
         let discarded = archives.clone().filter(|(archive, _)| !self.includes_archive(archive));
         generation.discarded_positions.extend(discarded.map(|(_, position)| position));
-        let mut snapshot = self.machine.capture_snapshot().encode_state(Some(generation));
+        let mut snapshot = self.machine.capture_snapshot().encode_state(Some(generation), None);
         // Origins order the replicas' answers by the log index.
         let index = archives.map(|(_, position)| position.index).fold(self.last_log_id.index, u64::max);
         snapshot.meta.last_log_id = Some(LogId { index, ..self.last_log_id });
         encode_snapshot(&snapshot)
+    }
+}
+
+/// Fails if `backup` names another cluster than `identity`. Its state names none until it has a clip or a configuration.
+pub fn check_backup_identity(backup: Bytes, identity: ClusterIdentity) -> io::Result<()> {
+    match SnapshotData::decode(&decode_snapshot(backup)?)?.key_hash {
+        Some(key_hash) if key_hash != identity.key_hash => {
+            Err(io::Error::other("the state belongs to a cluster with another `trust.coordinator_key`"))
+        }
+        _ => Ok(()),
     }
 }
 

@@ -75,7 +75,8 @@ pub async fn create_backup(
     State(context): ContextState,
     Extension(audit_entry): Extension<AuditEntry>,
 ) -> Result<Vec<u8>, HttpError> {
-    let backup = context.raft.create_backup().await.map_err(HttpError::for_unavailable_service)?;
+    let identity = xorcast_raft::ClusterIdentity::new(&context.configs.initial);
+    let backup = context.raft.create_backup(Some(identity)).await.map_err(HttpError::for_unavailable_service)?;
     audit_entry.describe_request(format!("download a backup of {} bytes", backup.len()));
     Ok(backup)
 }

@@ -11,12 +11,13 @@ mod sources;
 use std::io;
 use std::path::{Path, PathBuf};
 
+use bytes::Bytes;
 use xorcast_archive::ArchiveStatus;
 use xorcast_cluster::CoordinatorSecrets;
 use xorcast_config::ClusterConfig;
 use xorcast_control::{Command, StoredConfig, VenueState};
 use xorcast_net::get_timestamp;
-use xorcast_raft::{Application, ClusterIdentity, ReplayedLog, is_directory_unused};
+use xorcast_raft::{Application, ClusterIdentity, ReplayedLog, check_backup_identity, is_directory_unused};
 
 pub(crate) use self::erasure_tags::{build_tag_command, list_lost_erasures};
 pub(crate) use self::late_archives::{LateArchives, admit_pull};
@@ -56,15 +57,17 @@ impl RestorePlan {
     pub async fn create(mut options: RestoreOptions) -> io::Result<Self> {
         let mut backup = None;
         let mut known_configs = Vec::new();
-        if let Some(bytes) = options.backup.take() {
-            let log = backup.insert(ReplayedLog::from_backup(bytes.into(), SharedVenue::default()).await?);
+        let backup_bytes = options.backup.take().map(Bytes::from);
+        if let Some(bytes) = backup_bytes.clone() {
+            let log = backup.insert(ReplayedLog::from_backup(bytes, SharedVenue::default()).await?);
             known_configs.extend(parse_stored_config(log)?);
         }
         let Sources { mut config, known_configs, logs, settled_write_revision, is_cluster_running } =
             read_sources(&options, known_configs).await?;
         options.secrets.check_keys(&config).map_err(io::Error::other)?;
-        if let Some(backup) = &backup {
+        if let Some((backup, bytes)) = backup.as_ref().zip(backup_bytes) {
             check_state(&backup.application.read_state(), &config).map_err(io::Error::other)?;
+            check_backup_identity(bytes, ClusterIdentity::new(&config))?;
         }
         options.preferred_origin.map_or(Ok(()), |index| check_preferred_origin(index, &config, &logs))?;
 

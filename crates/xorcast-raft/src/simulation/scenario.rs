@@ -197,7 +197,7 @@ impl Scenario {
     async fn restore_cluster(&mut self) -> Result<(), String> {
         let cluster = self.cluster.clone();
         let backup = match cluster.get_replica(0).filter(|_| self.random.u8(..3) == 0) {
-            Some(process) => process.node.create_backup().await.ok(),
+            Some(process) => process.node.create_backup(None).await.ok(),
             None => None,
         };
         self.pause_randomly(1000).await;

@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use xorcast_archive::{Generation, decode_record, encode_record};
 use xorcast_coding::hash_bytes;
+use xorcast_proto::Hash;
 use xorcast_proto::wire::{decode_message, encode_message};
 
 use super::directory::FileStore;
@@ -37,6 +38,8 @@ pub struct SnapshotData {
     pub history: TermHistory,
     /// Only in a backup.
     pub generation: Option<Generation>,
+    /// [`super::ClusterIdentity::key_hash`], only in a backup since release 0.6.0.
+    pub key_hash: Option<Hash>,
 }
 
 /// Follows the other fields in CBOR, since format version 5.
@@ -44,22 +47,35 @@ pub struct SnapshotData {
 struct Trailer {
     history: TermHistory,
     generation: Option<Generation>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    key_hash: Option<Hash>,
 }
 
 impl SnapshotData {
     pub fn encode(self) -> Bytes {
         let mut bytes = encode_message(&(self.applied_serials, self.state, self.format_version));
-        bytes.extend_from_slice(&encode_record(&Trailer { history: self.history, generation: self.generation }));
+        bytes.extend_from_slice(&encode_record(&Trailer {
+            history: self.history,
+            generation: self.generation,
+            key_hash: self.key_hash,
+        }));
         bytes.into()
     }
 
     pub fn decode(snapshot: &Snapshot) -> io::Result<Self> {
         let ((applied_serials, state, format_version), trailer) =
             postcard::take_from_bytes(&snapshot.snapshot).map_err(io::Error::other)?;
-        let Trailer { mut history, generation } =
+        let Trailer { mut history, generation, key_hash } =
             if trailer.is_empty() { Trailer::default() } else { decode_record(trailer)? };
         snapshot.meta.last_log_id.into_iter().for_each(|log_id| history.record_entry(log_id));
-        Ok(Self { applied_serials, state: snapshot.snapshot.slice_ref(state), format_version, history, generation })
+        Ok(Self {
+            applied_serials,
+            state: snapshot.snapshot.slice_ref(state),
+            format_version,
+            history,
+            generation,
+            key_hash,
+        })
     }
 }
 

@@ -295,10 +295,10 @@ pub struct SnapshotBuilder {
 
 impl SnapshotBuilder {
     /// Returns the snapshot without storing it. It blocks.
-    pub fn encode_state(&self, generation: Option<Generation>) -> Snapshot {
+    pub fn encode_state(&self, generation: Option<Generation>, key_hash: Option<xorcast_proto::Hash>) -> Snapshot {
         let (format_version, state) = (self.encode_state)();
         let (applied_serials, history) = (self.applied_serials.clone(), self.history.clone());
-        let data = SnapshotData { applied_serials, state: state.into(), format_version, history, generation };
+        let data = SnapshotData { applied_serials, state: state.into(), format_version, history, generation, key_hash };
         Snapshot { meta: self.meta.clone(), snapshot: data.encode() }
     }
 }
@@ -309,7 +309,7 @@ impl RaftSnapshotBuilder<TypeConfig> for SnapshotBuilder {
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let builder = self.clone();
         run_blocking(move || {
-            let snapshot = builder.encode_state(None);
+            let snapshot = builder.encode_state(None, None);
             builder.file.map_or(Ok(()), |file| file.write_snapshot(&snapshot)).map(|()| snapshot)
         })
         .await?

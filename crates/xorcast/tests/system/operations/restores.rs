@@ -223,3 +223,19 @@ async fn every_phone_stores_a_lost_clip_that_is_published_again() {
     )
     .await;
 }
+
+/// journal/bugs/restore-accepts-foreign-backup.md
+#[tokio::test]
+async fn backup_without_clips_is_restored_only_in_its_cluster_and_also_on_a_new_file_system() {
+    run_restore_script(
+        r#"
+        xorcast backup venue.backup; destroy_replicas
+        mkdir other; (cd other; xorcast init)
+        expect_error 'belongs to a cluster with another' \
+            xorcast restore venue.backup --config other/cluster.toml --data-directory restored --accept-data-loss
+        mkdir -p $(get_directory 0)/lost+found
+        restore_replica 0 venue.backup --accept-data-loss; start_replicas 0 1 2; confirm_restore live
+        "#,
+    )
+    .await;
+}
