@@ -40,6 +40,8 @@ const MAX_AIRTIME_S: f64 = 60.0;
 const MIN_CHANNEL_CHUNK_BYTES: u64 = 4096;
 /// Fills use at most this share of a channel. Their phones measure nothing, so a slower channel would queue their bytes.
 const FILL_AIRTIME_SHARE: f64 = 0.5;
+/// In the placement phase, a channel's fills are paced until this long after its last fetch.
+const CHANNEL_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The fills of all origins to phones on an unknown channel count as one channel of this share of the configured rate.
 /// That fits into the reserve for roaming.
 const UNKNOWN_FILL_SHARE: f64 = 0.1;
@@ -58,6 +60,9 @@ pub struct Origin<S: PieceSource> {
     is_placement: bool,
     /// Empty unless `is_placement`.
     link: LinkQueue,
+    /// When each channel becomes idle that has had a fetch in the placement phase. A phone at home can name its ticket's
+    /// channel, so an idle channel does not limit the fill.
+    channel_idle_times: BTreeMap<ChannelId, Timestamp>,
     allowances: Allowances,
     rejections: VecDeque<(FetchKey, FetchRejection)>,
     keepalives: VecDeque<ConnectionId>,
@@ -81,6 +86,7 @@ impl<S: PieceSource> Origin<S> {
             read_ahead: ReadAhead::default(),
             is_placement: false,
             link: LinkQueue::default(),
+            channel_idle_times: BTreeMap::new(),
             allowances: Allowances::default(),
             rejections: VecDeque::new(),
             keepalives: VecDeque::new(),
@@ -111,14 +117,21 @@ impl<S: PieceSource> Origin<S> {
     pub fn set_placement(&mut self, now: Timestamp, is_placement: bool) {
         self.is_placement = is_placement;
         while !is_placement && let Some((connection, byte_count)) = self.link.pop_write() {
-            self.queue_fill(now, connection, VerifiedFill::for_download(now), byte_count, 0);
-            self.next_send = Some(now);
+            self.queue_capped_write(now, connection, byte_count);
         }
+    }
+
+    fn queue_capped_write(&mut self, now: Timestamp, connection: ConnectionId, byte_count: u64) {
+        let mut fill = VerifiedFill::for_download(now);
+        fill.channel = self.queue.sendable.get_channel(connection);
+        self.queue_fill(now, connection, fill, byte_count, 0);
+        self.next_send = Some(now);
     }
 
     /// Returns whether a write in the placement phase would be permitted at once, whatever its size.
     pub fn is_link_unlimited(&self) -> bool {
-        self.config.link_bytes_per_second.is_none() && !self.link.is_busy() && !self.queue.has_sendable_fetch()
+        let has_fetches = self.queue.has_sendable_fetch() || !self.channel_idle_times.is_empty();
+        self.config.link_bytes_per_second.is_none() && !self.link.is_busy() && !has_fetches
     }
 
     /// Returns whether enough voters answer, so that the origin gets shares for its transfers.
@@ -201,7 +214,8 @@ impl<S: PieceSource> Origin<S> {
     }
 
     /// Queues a write of a response that needs no grant, on a `connection` that has no other. It ends like a fill, and
-    /// waits for all fetches. Its rate is the link's in the placement phase, and otherwise the cap.
+    /// waits for all fetches. Its rate is the link's in the placement phase, and otherwise the cap. On a channel that has
+    /// fetches, it is paced like any fill; see [`Self::set_channel`].
     pub fn handle_write(
         &mut self,
         now: Timestamp,
@@ -209,8 +223,12 @@ impl<S: PieceSource> Origin<S> {
         byte_count: u64,
         outputs: &mut Vec<OriginOutput>,
     ) {
-        self.link.insert(connection, byte_count);
-        self.set_placement(now, self.is_placement);
+        let idle_time = self.queue.sendable.get_channel(connection).and_then(|id| self.channel_idle_times.get(&id));
+        if self.is_placement && idle_time.is_none_or(|&time| time <= now) {
+            self.link.insert(connection, byte_count);
+        } else {
+            self.queue_capped_write(now, connection, byte_count);
+        }
         self.handle_timeout(now, outputs);
     }
 
@@ -297,6 +315,7 @@ impl<S: PieceSource> Origin<S> {
     pub fn handle_timeout(&mut self, now: Timestamp, outputs: &mut Vec<OriginOutput>) {
         self.update_limiters(now);
         self.queue.sendable.resume_channels(now);
+        self.channel_idle_times.retain(|_, time| now < *time);
         if self.shares.next_timeout().is_some_and(|time| now >= time) {
             let send_request = |voter, request| outputs.push(OriginOutput::RequestShares { voter, request });
             self.shares.review_claim(now, self.measure_demand(now), send_request);
@@ -444,7 +463,8 @@ impl<S: PieceSource> Origin<S> {
         }
     }
 
-    fn set_channel(&mut self, connection: ConnectionId, channel: Option<ChannelId>) {
+    /// Sets the Wi-Fi channel of the connection's later writes. A fetch or a fill states its own.
+    pub fn set_channel(&mut self, connection: ConnectionId, channel: Option<ChannelId>) {
         self.queue.set_channel(connection, channel.filter(|_| self.config.channel_bytes_per_second.is_some()));
     }
 
@@ -538,6 +558,8 @@ impl<S: PieceSource> Origin<S> {
                 self.queue.sendable.charge_airtime(now, channel, airtime);
                 if is_fill {
                     self.queue.sendable.delay_fills(channel, airtime.mul_f64(FILL_AIRTIME_SHARE.recip() - 1.0));
+                } else if self.is_placement {
+                    self.channel_idle_times.insert(channel, now + airtime + CHANNEL_IDLE_TIMEOUT);
                 }
             }
             self.queue.record_sent(now, key.0, charged_bytes);

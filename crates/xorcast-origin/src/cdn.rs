@@ -136,7 +136,7 @@ pub async fn get_object(
         None => 0..object_bytes,
     };
     context.metrics.cdn_fill_bytes.inc_by(range.len() as u64);
-    connection.inspect(|connection| pace_socket(context.clone(), connection));
+    connection.inspect(|connection| pace_socket(context.clone(), connection, None));
     let response = response
         .header(header::CACHE_CONTROL, "public, max-age=31536000, immutable, no-transform")
         .header(header::CONTENT_LENGTH, range.len());

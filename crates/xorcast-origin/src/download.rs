@@ -46,7 +46,7 @@ pub async fn pace_download(
     }
     let is_socket_paced = context.access.get_phase() == Some(Phase::Placement);
     if is_socket_paced {
-        http_connection.inspect(|connection| pace_socket(context.clone(), connection));
+        http_connection.inspect(|connection| pace_socket(context.clone(), connection, None));
     }
     let mut download = Download {
         context,

@@ -46,6 +46,7 @@ pub async fn get_fill(
     let resource = resource
         .ok_or_else(|| HttpError::new(StatusCode::NOT_FOUND, "expected pieces, signature or digests after the hash"))?;
     let capped_fill = authorize_fill(&context, &headers)?;
+    let channel = headers.get(CHANNEL_HEADER).map(parse_channel).transpose()?;
     let parts = parse_parts(&encoding_hashes, &piece_lists, get_max_fill_pieces(context.config.venue.geometry))
         .map_err(|message| HttpError::new(StatusCode::BAD_REQUEST, message))?;
     for (encoding_hash, _) in &parts {
@@ -56,7 +57,7 @@ pub async fn get_fill(
     let reader = load_body(&context, &parts, content).await?;
     if capped_fill.is_none() {
         context.metrics.free_fill_bytes.inc_by(reader.count_remaining() as u64);
-        get_connection(&extensions).inspect(|connection| pace_socket(context.clone(), connection));
+        get_connection(&extensions).inspect(|connection| pace_socket(context.clone(), connection, channel));
     }
     let headers = [
         (header::CONTENT_TYPE, HeaderValue::from_static("application/octet-stream")),
@@ -64,7 +65,7 @@ pub async fn get_fill(
         (header::CONTENT_LENGTH, reader.count_remaining().into()),
     ];
     let body = match capped_fill {
-        Some(fill) => pace_body(&context, fill, reader).await?,
+        Some(fill) => pace_body(&context, fill.with_channel(channel), reader).await?,
         None => Body::from_stream(reader.into_stream()),
     };
     Ok((headers, body).into_response())
@@ -109,8 +110,7 @@ fn authorize_fill(context: &Context, headers: &HeaderMap) -> Result<Option<Verif
         _ if is_offline_play(headers) => require_no_match(context).map(|()| None),
         (_, Some(value)) => {
             let grant = parse_fill_grant(value.as_bytes()).ok_or(FetchRejection::Unauthorized)?;
-            let fill = verify_fill(&context.config.trust.coordinator_key, phone, &grant)?;
-            Ok(Some(fill.with_channel(headers.get(CHANNEL_HEADER).map(parse_channel).transpose()?)))
+            Ok(Some(verify_fill(&context.config.trust.coordinator_key, phone, &grant)?))
         }
         (Some(_), None) => {
             Err(HttpError::new(StatusCode::FORBIDDEN, "a fill needs a grant outside the placement phase"))

@@ -9,7 +9,7 @@ use axum::http::Extensions;
 use futures_util::future::{BoxFuture, FutureExt};
 use xorcast_api::Phase;
 use xorcast_net::{ConnectionHandle, WriteGate};
-use xorcast_proto::FetchRejection;
+use xorcast_proto::{ChannelId, FetchRejection};
 
 use crate::context::Context;
 use crate::pacer::{Command, PacedConnection};
@@ -19,14 +19,16 @@ pub fn get_connection(extensions: &Extensions) -> Option<&ConnectionHandle> {
     extensions.get::<Option<ConnectionHandle>>()?.as_ref()
 }
 
-/// Paces `connection` until its next request.
-pub fn pace_socket(origin: Arc<Context>, connection: &ConnectionHandle) {
-    let socket = PacedSocket { origin, connection: None, next_permit: None, requested_bytes: 0, permitted_bytes: 0 };
+/// Paces `connection` until its next request. `channel` is the Wi-Fi channel that its phone has stated.
+pub fn pace_socket(origin: Arc<Context>, connection: &ConnectionHandle, channel: Option<ChannelId>) {
+    let socket =
+        PacedSocket { origin, channel, connection: None, next_permit: None, requested_bytes: 0, permitted_bytes: 0 };
     connection.set_write_gate(Some(Box::new(socket)));
 }
 
 struct PacedSocket {
     origin: Arc<Context>,
+    channel: Option<ChannelId>,
     /// `None` before the first permit, and while `next_permit` owns it.
     connection: Option<PacedConnection>,
     next_permit: Option<BoxFuture<'static, (PacedConnection, Result<usize, FetchRejection>)>>,
@@ -39,6 +41,7 @@ struct PacedSocket {
 impl PacedSocket {
     fn request_permit(&mut self, byte_count: usize) {
         let (pacer, connection) = (self.origin.pacer.clone(), self.connection.take());
+        let channel = self.channel;
         let is_new_write = self.requested_bytes == 0;
         if is_new_write {
             self.requested_bytes = byte_count;
@@ -49,7 +52,9 @@ impl PacedSocket {
                 None => pacer.open_connection().await,
             };
             if is_new_write {
-                pacer.send_command(Command::Write { connection: connection.id, byte_count: byte_count as u64 }).await;
+                pacer
+                    .send_command(Command::Write { connection: connection.id, channel, byte_count: byte_count as u64 })
+                    .await;
             }
             let permit = connection.receive_permit().await;
             (connection, permit)

@@ -49,6 +49,7 @@ pub enum Command {
     /// See [`Origin::handle_write`].
     Write {
         connection: ConnectionId,
+        channel: Option<ChannelId>,
         byte_count: u64,
     },
     Flush {
@@ -247,7 +248,10 @@ impl Pacer {
             Command::Fill { connection, fill, byte_count, header_bytes } => {
                 self.origin.handle_fill(now, connection, fill, byte_count, header_bytes, outputs);
             }
-            Command::Write { connection, byte_count } => self.origin.handle_write(now, connection, byte_count, outputs),
+            Command::Write { connection, channel, byte_count } => {
+                self.origin.set_channel(connection, channel);
+                self.origin.handle_write(now, connection, byte_count, outputs);
+            }
             Command::Flush { connection, charged_bytes } => {
                 self.origin.handle_flush(now, connection, charged_bytes, outputs);
                 self.update_class(connection);

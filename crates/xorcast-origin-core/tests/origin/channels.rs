@@ -35,3 +35,39 @@ fn channel_is_served_at_its_rate_in_deadline_order_and_delays_no_other_phone() {
         assert!((expected_s..expected_s + 0.25).contains(&finish_s), "{finish_times_s:?}");
     }
 }
+
+/// See journal/bugs/free-fills-take-channel.md.
+#[test]
+fn free_fill_waits_for_the_fetches_of_its_channel_and_is_unpaced_on_an_idle_one() {
+    for is_placement in [true, false] {
+        let config = create_config(0, 1);
+        let config =
+            OriginConfig { channel_bytes_per_second: Some(100_000.0), connection_window_bytes: None, ..config };
+        let (mut origin, mut outputs) = (start_origin(START, config), Vec::new());
+        origin.set_placement(START, is_placement);
+        let channel = Some(ChannelId(7));
+        let authorization = Box::new(sign_grant(create_grant(1, 100, Priority::Rescue, get_time(9000))));
+        let request = OriginRequest::Fetch { id: 1, authorization, query: query_pieces(0..100), channel };
+        let request = verify_request(&COORDINATOR_KEY.verifying_key(), PhoneId(1), request);
+        origin.handle_request(START, ConnectionId(1), request, &mut outputs);
+        // The fetch and each write take their channel 1 s.
+        let mut finish_times_s = [0.0; 3];
+        for time_ms in 0..5000 {
+            let now = get_time(time_ms);
+            for (connection, channel) in [(0, channel), (2, Some(ChannelId(8)))].into_iter().filter(|_| time_ms == 100)
+            {
+                origin.set_channel(ConnectionId(connection), channel);
+                origin.handle_write(now, ConnectionId(connection), 100_000, &mut outputs);
+            }
+            origin.handle_timeout(now, &mut outputs);
+            for output in outputs.drain(..) {
+                if let OriginOutput::Send { connection, .. } | OriginOutput::SendFill { connection, .. } = output {
+                    finish_times_s[connection.0 as usize] = now.seconds_since(START);
+                }
+            }
+        }
+        for (finish_s, expected_s) in finish_times_s.into_iter().zip([2.9, 0.9, if is_placement { 0.1 } else { 2.0 }]) {
+            assert!((expected_s..expected_s + 0.3).contains(&finish_s), "{is_placement}: {finish_times_s:?}");
+        }
+    }
+}
