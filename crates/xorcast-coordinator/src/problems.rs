@@ -7,6 +7,7 @@ use xorcast_raft::Obstacle;
 
 use crate::commit_stall::COMMIT_STALL_TIMEOUT;
 use crate::context::Context;
+use crate::leadership::count_working_links;
 
 pub fn list_server_problems(context: &Context) -> Vec<Problem> {
     let own_index = context.peers.own_index;
@@ -36,20 +37,7 @@ pub fn list_server_problems(context: &Context) -> Vec<Problem> {
             remedy: format!("Check the disk and the network of replica {own_index}; it returns when it has caught up"),
         });
     }
-    if context.health.is_commit_stalled() {
-        // A follower can be cut off from a leader that commits, so only the leader's wait makes `xorcast status` fail.
-        let (awaited, remedy) = if context.raft.get_status().leader == Some(own_index) {
-            let remedy =
-                "Check the replicas' disks, and TCP to each `peer_address`; without commits, requests are refused";
-            ("a commit", remedy.to_owned())
-        } else {
-            ("a leader's log", format!("Check the disk of replica {own_index}, and TCP between it and the leader"))
-        };
-        problems.push(Problem {
-            summary: format!("Replica {own_index} has waited over {COMMIT_STALL_TIMEOUT:?} for {awaited}"),
-            remedy,
-        });
-    }
+    problems.extend(find_commit_problem(context));
     let (survey, config) = (context.surveys.get_cluster_survey(), context.configs.get_latest());
     if context.venue.read_state().get_unconfirmed_restore_time().is_some() {
         problems.push(describe_unconfirmed_restore());
@@ -63,6 +51,34 @@ pub fn list_server_problems(context: &Context) -> Vec<Problem> {
     let config_age = get_timestamp() - *context.configs.adopted_at.lock();
     problems.extend(list_survey_problems(own_index, survey, &config, config_age, *context.health.clock_state.borrow()));
     problems
+}
+
+/// Describes commits that have stopped, have never begun, or are too slow, although a majority is reachable.
+fn find_commit_problem(context: &Context) -> Option<Problem> {
+    let own_index = context.peers.own_index;
+    let is_start_stalled = context.raft.get_running_duration() > COMMIT_STALL_TIMEOUT
+        && !context.health.view.borrow().is_ready
+        && context.raft.is_awaiting_quorum()
+        && count_working_links(&context.links) >= context.peers.count_replicas() / 2;
+    let disk = format!("the last sync of replica {own_index} took {} ms", context.raft.get_sync_duration().as_millis());
+    let remedy = format!("Check the replicas' disks ({disk}), and TCP to each `peer_address`; requests are refused");
+    let describe_wait = |awaited| format!("Replica {own_index} has waited over {COMMIT_STALL_TIMEOUT:?} for {awaited}");
+    if !context.health.is_commit_stalled() && !is_start_stalled {
+        let duration_s = context.raft.find_slow_commit_duration()?.as_secs_f64();
+        return Some(Problem {
+            summary: format!("The commits of replica {own_index} are slow; the last took {duration_s:.1} s"),
+            remedy,
+        });
+    }
+    // A follower can be cut off from a leader that commits, so only the leader's wait makes `xorcast status` fail.
+    Some(match context.raft.get_status().leader {
+        None => Problem { summary: describe_wait("a leader's election"), remedy },
+        Some(leader) if leader == own_index => Problem { summary: describe_wait("a commit"), remedy },
+        Some(_) => Problem {
+            summary: describe_wait("a leader's log"),
+            remedy: format!("Check the disk of replica {own_index} ({disk}), and TCP between it and the leader"),
+        },
+    })
 }
 
 /// Indexed by origin; `None` if the origin does not answer.

@@ -26,7 +26,7 @@ pub const CAMPAIGN_JITTER: Duration = Duration::from_millis(200);
 /// After the candidate's vote, a term's first commit needs the voter's, the committed vote on both, and an entry on both.
 const SYNCS_PER_ELECTION: u32 = 5;
 /// Before the jitter. It bounds the delay that a leader's crash during a pause causes.
-const MAX_CAMPAIGN_PAUSE: Duration = Duration::from_secs(16);
+pub const MAX_CAMPAIGN_PAUSE: Duration = Duration::from_secs(16);
 
 /// Enables elections, and times them.
 pub async fn run_election_timer<A: Application>(raft: &Raft<A>, vote_writes: watch::Receiver<VoteWrite>) -> Infallible {

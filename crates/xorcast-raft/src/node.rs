@@ -56,6 +56,7 @@ pub struct RaftNode<A: Application> {
     pub(crate) loaded_voter_count: AtomicUsize,
     /// Set once the floors of [`crate::recovery_plan`] are known.
     pub(crate) raft: SetOnce<Raft<A>>,
+    raft_started_at: SetOnce<tokio::time::Instant>,
     /// Present until this replica's log has reached it.
     pub(crate) log_floor: Mutex<Option<LogId>>,
     /// The leader that is known to have this replica's committed entries.
@@ -121,6 +122,7 @@ impl<A: Application> RaftNode<A> {
             is_loaded: watch::Sender::default(),
             loaded_voter_count: AtomicUsize::default(),
             raft: SetOnce::new(),
+            raft_started_at: SetOnce::new(),
             log_floor: Mutex::default(),
             verified_vote: Mutex::default(),
             obstacles: Mutex::default(),
@@ -147,6 +149,7 @@ impl<A: Application> RaftNode<A> {
         let node_id = self.get_own_index() as u64;
         let raft = Raft::new(node_id, build_config(), self.network.clone(), self.log_store.clone(), machine);
         _ = self.raft.set(raft.await.map_err(io::Error::other)?);
+        _ = self.raft_started_at.set(tokio::time::Instant::now());
         let raft = self.wait_for_raft().await;
 
         let trigger_snapshots = async {
@@ -236,6 +239,11 @@ impl<A: Application> RaftNode<A> {
                 || (!metrics.state.is_leader() && !has_contact)
                 || (metrics.state.is_leader() && !is_answered && self.network.count_replicas() > 1)
         })
+    }
+
+    /// Returns the time since this replica has finished its recovery and started Raft, or zero.
+    pub fn get_running_duration(&self) -> Duration {
+        self.raft_started_at.get().map(tokio::time::Instant::elapsed).unwrap_or_default()
     }
 
     /// Lists what keeps the replica from running Raft.

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 use xorcast_archive::{ArchiveStatus, Generation, fetch_log, fetch_status, raise_timeline};
 use xorcast_proto::ReplicaIndex;
 
-use crate::election::run_election_timer;
+use crate::election::{MAX_CAMPAIGN_PAUSE, run_election_timer};
 use crate::lineage::{Lineage, Timeline, Witness};
 use crate::network::{CONTROL_TIMEOUT, Request};
 use crate::node::{RaftNode, wait_for_metrics};
@@ -30,7 +30,7 @@ const ABSENCE_DELAY: Duration = Duration::from_secs(2);
 /// The only replica of a configuration waits this long with an unchecked disk, which can have lost a later configuration.
 /// Added replicas connect to it again after at most a second, and their handshake can take another.
 const GREETING_DELAY: Duration = Duration::from_secs(2);
-/// Below its log floor, a replica repeats its recovery after this time without a leader. The floor's holder can be gone.
+/// Below its log floor, a replica repeats its recovery after this time without a leader or a new vote. The floor's holder can be gone.
 const FLOOR_TIMEOUT: Duration = Duration::from_secs(10);
 /// A replica that runs Raft polls the others at most this often.
 const MONITOR_INTERVAL: Duration = Duration::from_millis(200);
@@ -328,11 +328,18 @@ impl<A: Application> RaftNode<A> {
     }
 
     async fn finish_recovery(&self, raft: &Raft<A>) -> io::Result<()> {
-        let (mut led_at, replica_count) = (Instant::now(), self.network.count_replicas());
+        let replica_count = self.network.count_replicas();
+        let mut deadline = Instant::now() + FLOOR_TIMEOUT;
+        let mut vote_writes = self.log_store.vote_writes.subscribe();
         while self.log_store.get_state().last_log_id < *self.log_floor.lock() || self.count_voters() != replica_count {
             if self.find_working_leader().is_some() {
-                led_at = Instant::now();
-            } else if led_at.elapsed() > FLOOR_TIMEOUT {
+                deadline = Instant::now() + FLOOR_TIMEOUT;
+                vote_writes.mark_unchanged();
+            } else if vote_writes.has_changed().unwrap_or_default() {
+                // The candidate's campaigns can pause for this long, and a restart would end its election.
+                deadline = Instant::now() + FLOOR_TIMEOUT + MAX_CAMPAIGN_PAUSE;
+                vote_writes.mark_unchanged();
+            } else if Instant::now() > deadline {
                 tracing::warn!("restarting, because no leader has sent the entries that this replica may have lost");
                 return self.log_store.commit_mutations(vec![Mutation::SetCurrent(false)]).await;
             }

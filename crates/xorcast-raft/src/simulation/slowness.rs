@@ -173,6 +173,40 @@ fn repeated_write_commits_between_batches_that_outlast_its_wait() {
     });
 }
 
+/// Replica 2 stays down, so the others need each other. Replica 1 is below its log floor until it has a leader.
+#[test]
+fn replica_below_its_log_floor_does_not_restart_during_a_slow_election() {
+    check_seeds(4, async |_| {
+        let cluster = start_cluster(3).await?;
+        cluster.crash_server(Server::Replica(1));
+        sleep(Duration::from_secs(3)).await;
+        wait_for_confirmations(&cluster, "the crash", RECOVERY_TIMEOUT).await?;
+        cluster.list_servers().into_iter().for_each(|server| cluster.reboot_host(server));
+        let servers = cluster.list_servers().into_iter().filter(|&server| server != Server::Replica(2));
+        for server in servers {
+            set_sync_delay(&cluster, server, Duration::from_secs(4));
+            cluster.start_server(server);
+        }
+        wait_for_confirmations(&cluster, "the power failure", SLOW_RECOVERY_TIMEOUT).await?;
+        stop_cluster(&cluster);
+        Ok(())
+    });
+}
+
+/// See journal/bugs/slower-replica-links-refuse-requests.md.
+#[test]
+fn cluster_commits_again_after_round_trips_above_the_lease() {
+    check_seeds(4, async |mut random| {
+        let cluster = start_cluster(3).await?;
+        cluster.lock_state().link_delay = Duration::from_millis(random.u64(300..600));
+        sleep(Duration::from_secs(random.u64(10..60))).await;
+        cluster.lock_state().link_delay = Duration::ZERO;
+        wait_for_confirmations(&cluster, "the slow links", RECOVERY_TIMEOUT).await?;
+        stop_cluster(&cluster);
+        Ok(())
+    });
+}
+
 #[test]
 fn slow_archive_is_named_and_delays_a_recovery_without_one_replica_by_one_sync() {
     check_seeds(2, async |_| {

@@ -122,11 +122,20 @@ fn find_missing_service(reports: &[ReplicaReport], config: &ClusterConfig) -> Op
     let lacks_phones = |status: &&Status| 100 * status.connected_phone_count < MIN_PHONE_PERCENT * max_count;
     let replica = statuses.filter(|_| config.count_phone_replicas() == config.coordinators.len()).find(lacks_phones);
     let dependency = replica.map(|status| format!("phones to reconnect to replica {}", status.replica));
-    dependency.or_else(|| (!has_leader(reports)).then(|| "a leader".to_owned()))
+    dependency.or_else(|| {
+        let Some(leader) = find_leader(reports) else { return Some("a leader".to_owned()) };
+        // After a power failure, an archive replaces an absent replica only if it has the log.
+        let origin_index = leader.archive_lags.iter().position(Option::is_none)?;
+        Some(format!("origin {origin_index} to archive the log"))
+    })
 }
 
 fn has_leader(reports: &[ReplicaReport]) -> bool {
-    reports.iter().filter_map(get_serving_status).any(|status| status.leader == Some(status.replica))
+    find_leader(reports).is_some()
+}
+
+fn find_leader(reports: &[ReplicaReport]) -> Option<&Status> {
+    reports.iter().filter_map(get_serving_status).find(|status| status.leader == Some(status.replica))
 }
 
 /// Repeats the query for up to [`ELECTION_TIMEOUT`] while a majority serves without a serving leader.

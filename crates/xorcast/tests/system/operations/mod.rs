@@ -13,6 +13,8 @@ mod cdn;
 mod generated_files;
 mod histories;
 #[cfg(target_os = "linux")]
+mod interrupted_syncs;
+#[cfg(target_os = "linux")]
 mod lost_changes;
 #[cfg(target_os = "linux")]
 mod moves;
