@@ -69,7 +69,7 @@ async fn status_names_an_origin_that_cannot_store_clips() -> Result<()> {
     std::fs::rename(&directory, directory.with_extension("moved"))?;
     std::fs::write(&directory, "")?;
     cluster.recover_node(origin).await?;
-    wait_for_problems(&cluster, &["Origin 0 cannot store clips"]).await?;
+    wait_for_problems(&cluster, &["Origin 0 cannot store clips", "Origin 0 cannot archive the log"]).await?;
     std::fs::remove_file(&directory)?;
     wait_for_problems(&cluster, &[]).await
 }
