@@ -79,4 +79,25 @@ reads the catalog once it has the body, and its own connection to a replica is n
 | **The same, and a replica answers the poll at the next write** | Exact. The origin is behind by a one-way delay, which a new client's handshake outlasts unless it is much nearer |
 
 The origin sends that revision in a header. Its answer is 409, not 503: a client that repeated the upload by itself would undo the takedown after all.
-The dashboard's form passes through the replica, which counts as a proxy that terminates TLS: its base revision is from the start of the forwarding.
+
+## One rule for all servers
+
+Model testers then broke the promise on every path that had been added since: the dashboard's routes, a repeated publication at an origin, an erasure, a
+generated poster and a piped file. Each server had its own copy of part of the rule, or none.
+
+`serve_http` now keeps the base revision of each connection, for replicas, origins and `xorcast dashboard`. A server that writes for a client passes on that
+revision and the client's key. `delayed_writes::every_route` takes the routes from the OpenAPI document, repeats and delays each, and fails for a route without a case.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| The page's base revision | The connection's alone: the upload follows a check, whose response can come after the pause. A read just before each write has the same fault | That of the last load of its state. The connection's applies without that header |
+| A stated revision and the connection's | The older of both: a lagging replica's connection caused a 409 that no retry follows | The stated one |
+| The identity of a publication at an origin | Forwarding the key, because the commit's body differs between attempts | A key that replaces the hash of the request |
+| An origin without a revision | 503 only after a conflict: a takedown during a slow upload would be undone by the repetition | 503 before the body |
+| A generated poster | A condition on the poster: every conflict would transcode the batch again. A new field: replicas of 0.5.0 refuse unknown ones | The state machine drops it if the clip has an editor's poster |
+| An attempt without an answer, when the command gives up | Only saying that it may commit: it could restart every server minutes later. Recording the ID with an empty write: no replica could tell whether the write had come first | `CancelWrite` |
+
+The changes to the state machine apply from command level 2. Until then, a repeated erasure and a generated poster behave as in 0.5.0.
+
+A rehearsal is not replicated, so it has no revision. A replica ignores the IDs of its last 1,024 rehearsals, but a first attempt that arrives after a later
+rehearsal's still ends that. An origin that is cut off from the replicas keeps its last revision, so a connection from that time can get a 409 for an earlier write.

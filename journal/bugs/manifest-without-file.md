@@ -10,10 +10,10 @@ after an upload or a takedown, or have lost it. Publishing it then replaced a go
 **Fix.** Before the commit, the replica sends the new encoding hashes to every origin (stored_files.rs). Each restarts their retention time, so no
 deletion can follow, and returns those that it stores. If all origins lack one, the write gets 409.
 
-**What remains.** An origin that does not answer within 2 s can have the file, so the write then commits; a refusal would make publishing depend
-on every link from a replica to an origin. `status` names the clip if it is lost.
+At first, an origin that did not answer within 2 s counted as having the file. Now one must confirm it: the silent origins get another 10 s, and
+then the write gets 503. A replica that cannot reach an origin does not stop publishing, because the client repeats the request at the next one.
 
-**Cost.** One connection and request per origin for each publication, and 2 s if the only origins with the file are silent.
+**Cost.** One connection and request per origin for each publication, and up to 12 s if the only origins with the file are silent.
 
-**Test.** `origin_health::manifest_whose_file_no_origin_has_is_not_published`. The coordinator's tests publish manifests without content, and now give
+**Test.** `origin_health::manifest_whose_file_no_origin_has_is_not_published` and `write_limits::manifest_is_not_published_while_no_origin_answers`. The coordinator's tests publish manifests without content, and now give
 the origin an empty file for each.
