@@ -100,4 +100,4 @@ revision and the client's key. `delayed_writes::every_route` takes the routes fr
 The changes to the state machine apply from command level 2. Until then, a repeated erasure and a generated poster behave as in 0.5.0.
 
 A rehearsal is not replicated, so it has no revision. A replica ignores the IDs of its last 1,024 rehearsals, but a first attempt that arrives after a later
-rehearsal's still ends that. An origin that is cut off from the replicas keeps its last revision, so a connection from that time can get a 409 for an earlier write.
+rehearsal's still ends that.

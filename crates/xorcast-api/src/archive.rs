@@ -84,9 +84,9 @@ impl Transport for ArchiveTransport {
             let result = async { Ok(send_once(request).await?.bytes().await?) };
             result.await.map_err(|error| match error {
                 crate::ApiError::Unavailable { causes } => io::Error::other(causes.concat()),
-                crate::ApiError::Rejected { message, .. } | crate::ApiError::Waiting { message } => {
-                    io::Error::other(message)
-                }
+                crate::ApiError::Rejected { message, .. }
+                | crate::ApiError::Waiting { message }
+                | crate::ApiError::Unresolved { message } => io::Error::other(message),
             })
         })
     }

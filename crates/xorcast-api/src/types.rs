@@ -17,6 +17,11 @@ pub const BASE_REVISION_HEADER: &str = "xorcast-base-revision";
 pub const PUBLICATION_KEY_HEADER: &str = "xorcast-publication-key";
 /// Tells whether a publication with the request's [`PUBLICATION_KEY_HEADER`] and token has been applied.
 pub const APPLIED_PUBLICATION_PATH: &str = "/v1/applied-publication";
+/// With the value `true` on a write that only adds a generated file. Such a write supersedes no delayed one.
+pub const GENERATED_HEADER: &str = "xorcast-generated";
+/// With the value `true` on the last attempt of a write. The response is [`ErrorCode::Cancelled`], or that of a
+/// repetition if an attempt has been applied. Until all replicas support this, it is that of an ordinary attempt.
+pub const CANCEL_HEADER: &str = "xorcast-cancel";
 
 /// The phase of the match.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -63,6 +68,8 @@ pub enum ErrorCode {
     TypeChange,
     /// A write after the one that [`BASE_REVISION_HEADER`] names has changed a target.
     LaterWrite,
+    /// The client has cancelled the write, so none of its attempts takes effect.
+    Cancelled,
     /// The code of a later release.
     #[serde(other)]
     Unknown,

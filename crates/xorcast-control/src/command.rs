@@ -168,6 +168,8 @@ pub enum Command {
         conditions: Box<crate::WriteConditions>,
         command: Box<Command>,
     },
+    /// Rejects every later attempt of an `ApiWrite`. Fails if an attempt has been applied.
+    CancelWrite(WriteId),
     /// Replaces an earlier revision of the cluster configuration.
     SetConfig {
         config: StoredConfig,
@@ -353,6 +355,14 @@ pub enum CommandError {
         "clip {clip_id:?} has been published, replaced or taken down meanwhile: its content IDs differ from `expected_version`"
     )]
     UnexpectedContents { clip_id: String },
+    #[error(
+        "part {0} of the batch has another method or path than its last part; only forecasts can precede a publication"
+    )]
+    MixedBatch(u32),
+    #[error("the client has cancelled this request, which has changed nothing")]
+    CancelledWrite,
+    #[error("an earlier attempt of this request has taken effect")]
+    AppliedWrite,
 }
 
 /// What [`Command::Admit`] records of a play.
@@ -382,6 +392,9 @@ pub struct WriteConditions {
     pub batch_part: Option<BatchPart>,
     /// The proposer's time. A write that ends a match ends it for the requests before this time.
     pub proposed_at: Timestamp,
+    /// No editor has asked for the write, so it supersedes no delayed one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_generated: bool,
 }
 
 /// Empty if all cells have the same forecast and the same network.

@@ -41,6 +41,7 @@ fn get_own_level(command: &Command) -> CommandLevel {
     match command {
         Command::Admit { requested_at: Some(_), .. } => CommandLevel::VERSION_0_6,
         Command::RecordPhoneTokenRequest { .. } | Command::WithToken { .. } => CommandLevel::VERSION_0_6,
+        Command::CancelWrite(_) => CommandLevel::VERSION_0_6,
         _ => CommandLevel::default(),
     }
 }

@@ -41,7 +41,7 @@ pub struct AccessControl {
     verified_tokens: TokenCache,
     revocation_signal: Notify,
     unconfirmed_restore_time: watch::Sender<Option<Timestamp>>,
-    /// The latest [`OriginPolicy::write_revision`].
+    /// The latest [`OriginPolicy::write_revision`], or 0 while no majority answers, because it can then be outdated.
     pub write_revision: watch::Sender<u64>,
 }
 
@@ -50,6 +50,7 @@ struct PolicyState {
     /// Each replica's latest answer: the time of the request, and the log index.
     answers: FxHashMap<usize, (Instant, u64)>,
     log_index: u64,
+    write_revision: u64,
     phase: Option<Phase>,
     revoked_token_ids: RevocationLog,
     /// The revocations that each replica has listed since its start.
@@ -192,7 +193,13 @@ impl AccessControl {
                         self.publish_revocations();
                     }
                 }
-                Err(error) => tracing::debug!(replica_index, %error, "cannot read the origin policy"),
+                Err(error) => {
+                    tracing::debug!(replica_index, %error, "cannot read the origin policy");
+                    let mut policy = lock_mutex(&self.policy);
+                    if !policy.has_majority(self.config.coordinators.len()) {
+                        self.set_write_revision(0);
+                    }
+                }
             }
             if known_revision == previous_revision {
                 tokio::time::sleep(POLICY_POLL_INTERVAL.saturating_sub(requested_at.elapsed())).await;
@@ -216,6 +223,10 @@ impl AccessControl {
             }
             tokio::time::sleep(ORIGIN_POLL_INTERVAL).await;
         }
+    }
+
+    fn set_write_revision(&self, next: u64) {
+        self.write_revision.send_if_modified(|revision| std::mem::replace(revision, next) != next);
     }
 
     fn publish_revocations(&self) {
@@ -275,9 +286,10 @@ impl AccessControl {
             policy.record_write_revision(Instant::now(), answer.write_revision);
             policy.phase = Some(answer.phase);
             self.unconfirmed_restore_time.send_replace(answer.unconfirmed_restore_time);
-            let set_revision = |revision: &mut u64| std::mem::replace(revision, answer.write_revision) != *revision;
-            self.write_revision.send_if_modified(set_revision);
+            policy.write_revision = answer.write_revision;
         }
+        let has_majority = policy.has_majority(self.config.coordinators.len());
+        self.set_write_revision(if has_majority { policy.write_revision } else { 0 });
         policy.revoked_token_ids.add_ids(answer.revoked_token_ids)
     }
 }

@@ -94,17 +94,18 @@ impl ApiClient {
         if phase != Phase::Placement {
             return Ok(self.set_phase(phase).await?);
         }
-        let has_base_revision = self.lock_base_revision().is_some();
         match self.clone().with_wait_timeout(Duration::ZERO, |_| ()).set_phase(phase).await {
-            Err(ApiError::Waiting { .. }) => self.set_phase(Phase::Closed).await?,
+            Err(ApiError::Waiting { .. } | ApiError::Unresolved { .. }) => self.set_phase(Phase::Closed).await?,
             result => return Ok(result?),
         }
+        // Each attempt during the wait would otherwise follow the writes before it, such as a return to `live`.
+        let client = self.clone().with_base_revision(self.fetch_write_revision().await?);
         on_close();
-        if has_base_revision {
-            let revision = self.fetch_write_revision().await?;
-            *self.lock_base_revision() = Some(revision);
-        }
-        match self.set_phase(phase).await {
+        match client.set_phase(phase).await {
+            Err(ApiError::Rejected { code: Some(ErrorCode::LaterWrite), .. }) => match self.get_status().await?.phase {
+                Phase::Placement => Ok(()),
+                later_phase => Err(PhaseError::Superseded(later_phase)),
+            },
             Err(ApiError::Waiting { message }) => Err(PhaseError::OnlyClosed(message)),
             result => Ok(result?),
         }

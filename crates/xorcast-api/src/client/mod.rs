@@ -42,6 +42,8 @@ pub enum PhaseError {
     Api(#[from] ApiError),
     #[error("the phase is now closed, and not yet placement: the cluster is still {0}")]
     OnlyClosed(String),
+    #[error("the phase is {}, because another request has set it while this one waited for the open requests", .0.as_str())]
+    Superseded(Phase),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -55,6 +57,12 @@ pub enum ApiError {
     /// The change is not safe yet.
     #[error("nothing has changed, because the cluster is still {message}")]
     Waiting { message: String },
+    /// Like `Waiting`, but an earlier attempt has had no answer, and could not be cancelled.
+    #[error(
+        "the cluster is still {message}, but a replica that has not answered can yet commit the change; \
+         repeat the command, or set the former value again"
+    )]
+    Unresolved { message: String },
 }
 
 impl From<reqwest::Error> for ApiError {
@@ -83,6 +91,7 @@ pub struct ApiClient {
     retry_timeout: Duration,
     wait_timeout: Duration,
     allows_single_copy: bool,
+    is_generated: bool,
     overrides: crate::Overrides,
     report_wait: Arc<dyn Fn(&str) + Send + Sync>,
 }
@@ -103,6 +112,7 @@ impl ApiClient {
             retry_timeout: DEFAULT_RETRY_TIMEOUT,
             wait_timeout: DEFAULT_WAIT_TIMEOUT,
             allows_single_copy: false,
+            is_generated: false,
             overrides: crate::Overrides::default(),
             report_wait: Arc::new(|_| ()),
         }
@@ -127,6 +137,11 @@ impl ApiClient {
     /// For a caller that has counted the copies of its uploads, or accepts one. The replicas then do not count them.
     pub fn allow_single_copy(self) -> Self {
         Self { allows_single_copy: true, ..self }
+    }
+
+    /// See [`GENERATED_HEADER`].
+    pub fn for_generated_files(self) -> Self {
+        Self { is_generated: true, ..self }
     }
 
     pub fn with_overrides(self, overrides: crate::Overrides) -> Self {
@@ -189,29 +204,61 @@ impl ApiClient {
             true => add_body(request),
             false => add_revision(add_body(request))
                 .header(IDEMPOTENCY_KEY_HEADER, &key)
+                .header(GENERATED_HEADER, self.is_generated.to_string())
                 .header(crate::SINGLE_COPY_HEADER, self.allows_single_copy.to_string())
                 .header(crate::ALLOW_SHORTER_HEADER, self.overrides.allows_shorter.to_string())
                 .header(crate::ALLOW_TYPE_CHANGE_HEADER, self.overrides.allows_type_change.to_string()),
         };
-        loop {
-            match self.send_to_any_replica(&method, path, &add_body).await {
+        let mut has_open_attempt = false;
+        let mut result = loop {
+            match self.send_to_any_replica(&method, path, &add_body, &mut has_open_attempt).await {
                 Err(ApiError::Waiting { message }) if start_time.elapsed() < self.wait_timeout => {
                     (self.report_wait)(&message);
                     tokio::time::sleep(WAIT_INTERVAL).await;
                 }
-                result => {
-                    self.lock_base_revision().take_if(|_| result.is_ok() && !method.is_safe());
-                    return result;
-                }
+                result => break result,
             }
+        };
+        if has_open_attempt && !method.is_safe() {
+            result = self.resolve_open_attempts(&method, path, add_body, result).await;
         }
+        if result.is_ok() && !method.is_safe() {
+            *self.lock_base_revision() = None;
+        }
+        result
     }
 
+    /// A refusal states that nothing has changed, but an attempt without an answer can commit later. This cancels it.
+    async fn resolve_open_attempts(
+        &self,
+        method: &Method,
+        path: &str,
+        add_body: impl Fn(RequestBuilder) -> RequestBuilder,
+        result: Result<Response, ApiError>,
+    ) -> Result<Response, ApiError> {
+        let Err(refusal @ (ApiError::Waiting { .. } | ApiError::Rejected { .. })) = result else { return result };
+        // The client that has chosen a key may repeat the write with it.
+        if self.idempotency_key.is_none() && self.publication_key.is_none() {
+            let add_header = |request| add_body(request).header(CANCEL_HEADER, "true");
+            match self.send_to_any_replica(method, path, add_header, &mut true).await {
+                Ok(response) => return Ok(response),
+                Err(ApiError::Rejected { code: Some(ErrorCode::Cancelled), .. }) => return Err(refusal),
+                Err(_) => {}
+            }
+        }
+        Err(match refusal {
+            ApiError::Waiting { message } => ApiError::Unresolved { message },
+            refusal => refusal,
+        })
+    }
+
+    /// Sets `has_open_attempt` if the outcome of an attempt is unknown.
     async fn send_to_any_replica(
         &self,
         method: &Method,
         path: &str,
         add_body: impl Fn(RequestBuilder) -> RequestBuilder,
+        has_open_attempt: &mut bool,
     ) -> Result<Response, ApiError> {
         let deadline = Instant::now() + self.retry_timeout;
         loop {
@@ -223,7 +270,10 @@ impl ApiClient {
                 let result = self.send_with_probes(index, request).await;
                 drop(attempt);
                 match result {
-                    Err(ApiError::Unavailable { causes }) => all_causes.extend(causes),
+                    Err(ApiError::Unavailable { causes }) => {
+                        *has_open_attempt = true;
+                        all_causes.extend(causes);
+                    }
                     result => {
                         self.preferred_index.store(index, Ordering::Relaxed);
                         return result;

@@ -26,6 +26,9 @@ pub(super) struct AppliedWrites {
     responses: VecDeque<(WriteId, Arc<Vec<Clip>>)>,
     /// Over `responses`.
     clip_count: usize,
+    /// Oldest first.
+    #[serde(default, skip_serializing_if = "VecDeque::is_empty")]
+    cancelled_ids: VecDeque<WriteId>,
 }
 
 impl AppliedWrites {
@@ -109,6 +112,18 @@ impl VenueState {
         conditions.write_id.is_some_and(|write_id| self.has_applied_write(write_id))
     }
 
+    pub(super) fn cancel_write(&mut self, write_id: WriteId) -> Result<(), CommandError> {
+        if self.has_applied_write(write_id) {
+            return Err(CommandError::AppliedWrite);
+        }
+        let cancelled_ids = &mut self.applied_writes.cancelled_ids;
+        if !cancelled_ids.contains(&write_id) {
+            cancelled_ids.push_back(write_id);
+            cancelled_ids.drain(..cancelled_ids.len().saturating_sub(MAX_APPLIED_WRITE_COUNT));
+        }
+        Ok(())
+    }
+
     pub(super) fn apply_api_write(
         &mut self,
         base_revision: u64,
@@ -157,7 +172,10 @@ impl VenueState {
         let command = reduced_command.as_ref().unwrap_or(command);
         let outdated_poster_ids = self.list_outdated_posters(command);
         let result = self.catalog.check_availability(command, now).and_then(|()| self.try_apply(command));
-        self.write_revisions.record_api_write(command, result.is_err(), self.command_level);
+        match conditions.is_generated && self.command_level >= CommandLevel::VERSION_0_6 {
+            true => self.write_revisions.record_generated_write(),
+            false => self.write_revisions.record_api_write(command, result.is_err(), self.command_level),
+        }
         let Ok(Response::Published(versions)) = result else { return result };
         self.catalog.end_past_embargoes(command, now);
         for clip_id in outdated_poster_ids {
@@ -243,7 +261,9 @@ impl VenueState {
         let has_other_signer = |(first_content, key): (ContentId, VerifyingKey)| {
             self.list_manifests().any(|(content, signed)| content >= first_content && key.verify(signed).is_err())
         };
-        let changed_target = if conditions.token_id.is_some_and(|id| self.revoked_token_ids.contains(&id)) {
+        let changed_target = if conditions.write_id.is_some_and(|id| self.applied_writes.cancelled_ids.contains(&id)) {
+            return Err(CommandError::CancelledWrite);
+        } else if conditions.token_id.is_some_and(|id| self.revoked_token_ids.contains(&id)) {
             return Err(CommandError::RevokedIssuer);
         } else if conditions.config_revision.is_some_and(|revision| revision != self.config.revision) {
             "the configuration"

@@ -299,6 +299,7 @@ impl VenueState {
             }
             Command::SetConfig { ref config, needs_allocation } => self.set_config(config, needs_allocation)?,
             Command::ReplaceSignatures(ref manifests) => self.replace_signatures(manifests),
+            Command::CancelWrite(write_id) => self.cancel_write(write_id)?,
             Command::ApiWrite { base_revision, ref conditions, ref command } => {
                 return self.apply_api_write(base_revision, conditions, command);
             }

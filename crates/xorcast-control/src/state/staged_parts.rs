@@ -91,7 +91,7 @@ impl StagedParts {
                 (Command::SetForecast(weights), Command::SetForecast(part)) => {
                     drop(weights.splice(..0, part.iter().cloned()))
                 }
-                _ => return Err(CommandError::MissingPart(index)),
+                _ => return Err(CommandError::MixedBatch(index)),
             }
         }
         Ok(merged)

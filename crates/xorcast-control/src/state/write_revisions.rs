@@ -81,6 +81,10 @@ impl WriteRevisions {
         self.record_targets(list_targets(command), is_rejected);
     }
 
+    pub(super) fn record_generated_write(&mut self) {
+        self.record_targets(Vec::new(), false);
+    }
+
     fn record_targets(&mut self, targets: Vec<Target>, is_rejected: bool) {
         self.latest += 1;
         for target in targets {

@@ -237,13 +237,30 @@ fn staged_subtitles_stay_within_the_limit_of_one_catalog() {
 }
 
 #[test]
-fn batch_of_forecasts_commits_all_parts() {
+fn batch_of_forecasts_commits_and_a_mixed_one_is_not_taken_for_incomplete() {
     let mut state = create_current_state();
     state.apply(&create_publish("a", 1));
     state.apply(&create_publish("b", 2));
     state.apply(&create_part(&state, 1, 0, false, create_forecast("a", 5.0)));
     assert_eq!(state.apply(&create_part(&state, 1, 1, true, create_forecast("b", 7.0))), Response::Done);
     assert_eq!(Vec::from_iter(state.list_clips().iter().map(|clip| clip.forecast_weight)), [5.0, 7.0]);
+
+    state.apply(&create_part(&state, 2, 0, false, create_publish("c", 3)));
+    let response = state.apply(&create_part(&state, 2, 1, true, create_forecast("b", 9.0)));
+    assert_eq!(response, Response::Rejected(CommandError::MixedBatch(0)));
+}
+
+#[test]
+fn generated_write_yields_to_a_later_write_and_supersedes_none() {
+    let mut state = create_current_state();
+    state.apply(&create_publish("a", 1));
+    let update = ClipUpdate { clip_id: "a".into(), version: 1, manifest: None, details: Default::default() };
+    let conditions = WriteConditions { is_generated: true, ..Default::default() };
+    let generated = create_write(&state, conditions, Command::UpdateClips(vec![update]));
+    let publication = create_write(&state, Default::default(), create_publish("a", 1));
+    assert!(matches!(state.apply(&generated), Response::Clips(_)));
+    assert!(matches!(state.apply(&publication), Response::Clips(_)));
+    assert!(is_conflict(state.apply(&generated)));
 }
 
 #[test]

@@ -149,6 +149,7 @@ fn list_commands() -> Vec<Command> {
                 manifest_key: None,
                 batch_part: None,
                 proposed_at: Timestamp(5),
+                is_generated: false,
             }),
             command: Box::new(Command::SetPeering(false)),
         },

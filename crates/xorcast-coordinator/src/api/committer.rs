@@ -8,7 +8,7 @@ use axum::extract::FromRequestParts;
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use xorcast_api::server::parse_stated_revision;
-use xorcast_api::{BatchPart, ErrorCode};
+use xorcast_api::{BatchPart, CANCEL_HEADER, ErrorCode, GENERATED_HEADER};
 use xorcast_control::{Command, CommandError, Response, WriteConditions, WriteId, validate_command};
 use xorcast_net::BaseRevision;
 
@@ -38,6 +38,8 @@ impl FromRequestParts<Arc<Context>> for Committer {
         let audit_entry = parts.extensions.get().cloned().expect("check_access audits every write");
         let body: ReceivedBody = parts.extensions.get().cloned().expect("check_access reads every write's body");
         let conditions = parts.extensions.get().cloned().expect("a route that commits is linearizable");
+        let is_set = |name| parts.headers.get(name).is_some_and(|value| value == "true");
+        let conditions = WriteConditions { is_generated: is_set(GENERATED_HEADER), ..conditions };
         let stated_revision = parse_stated_revision(&parts.headers).map_err(HttpError::for_invalid_input)?;
         let write_id = body.write_id;
         let mut committer = Self {
@@ -49,6 +51,9 @@ impl FromRequestParts<Arc<Context>> for Committer {
             _body: body,
         };
         committer.set_write_id(write_id);
+        if is_set(CANCEL_HEADER) {
+            committer.cancel_write().await?;
+        }
         Ok(committer)
     }
 }
@@ -59,6 +64,20 @@ impl Committer {
         if self.is_repeated() {
             self.audit_entry.record_write();
         }
+    }
+
+    /// Succeeds if the write has been applied or cannot be cancelled. The request is then an ordinary attempt.
+    async fn cancel_write(&self) -> Result<(), HttpError> {
+        let Some(write_id) = self.conditions.write_id else { return Ok(()) };
+        match wait_for_commit(self.context.proposer.commit_command(&Command::CancelWrite(write_id))).await? {
+            Response::Rejected(CommandError::AppliedWrite) => self.audit_entry.record_write(),
+            Response::Rejected(_) => {}
+            _ => {
+                self.audit_entry.describe_request("cancel the earlier attempts".to_owned());
+                return Err(CommandError::CancelledWrite.into());
+            }
+        }
+        Ok(())
     }
 
     /// Makes the next commit a write of its own, which follows those that this replica has applied.
@@ -102,6 +121,10 @@ impl Committer {
 
     /// Commits `command` only while no request is open, and otherwise makes the client wait.
     pub async fn commit_while_idle(&self, command: Command, pauses_admission: bool) -> Result<Response, HttpError> {
+        // The commit would report a conflict only at the end of the wait.
+        if !self.is_repeated() {
+            self.check_conflicts(&command)?;
+        }
         self.commit_write(Command::WhileIdle { command: Box::new(self.create_write(command)?), pauses_admission }).await
     }
 

@@ -71,6 +71,7 @@ impl From<CommandError> for HttpError {
             | CommandError::LaterTakedown { .. } => {
                 Self::new(StatusCode::CONFLICT, error).with_code(ErrorCode::VersionConflict)
             }
+            CommandError::CancelledWrite => Self::new(StatusCode::CONFLICT, error).with_code(ErrorCode::Cancelled),
             CommandError::MissingPart(_) => Self::new(StatusCode::CONFLICT, error).with_code(ErrorCode::MissingPart),
             CommandError::StaleConfig { .. }
             | CommandError::SupersededWrite

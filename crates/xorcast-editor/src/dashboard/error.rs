@@ -26,7 +26,9 @@ impl From<ApiError> for EditingError {
                 body: ErrorBody { error: message, code },
             },
             ApiError::Waiting { .. } => Self::new(StatusCode::CONFLICT, error),
-            ApiError::Unavailable { .. } => Self::new(StatusCode::SERVICE_UNAVAILABLE, error),
+            ApiError::Unavailable { .. } | ApiError::Unresolved { .. } => {
+                Self::new(StatusCode::SERVICE_UNAVAILABLE, error)
+            }
         }
     }
 }
@@ -35,7 +37,7 @@ impl From<PhaseError> for EditingError {
     fn from(error: PhaseError) -> Self {
         match error {
             PhaseError::Api(error) => error.into(),
-            PhaseError::OnlyClosed(_) => Self::new(StatusCode::CONFLICT, error),
+            PhaseError::OnlyClosed(_) | PhaseError::Superseded(_) => Self::new(StatusCode::CONFLICT, error),
         }
     }
 }

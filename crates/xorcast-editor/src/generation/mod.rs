@@ -226,7 +226,7 @@ impl Editor {
             if !self.api.list_clips().await?.iter().any(is_unchanged) {
                 return Ok(None);
             }
-            let api = self.api.clone().with_base_revision(revision);
+            let api = self.api.clone().for_generated_files().with_base_revision(revision);
             match api.update_clips(std::slice::from_ref(&update)).await {
                 // Another write to the clip has succeeded since `revision`.
                 Err(ApiError::Rejected { code: Some(ErrorCode::LaterWrite), .. }) => {}

@@ -54,7 +54,9 @@ pub fn require_whole_file(headers: &HeaderMap) -> Result<(), HttpError> {
 /// Without a revision, every earlier write to the clip would count as a later one.
 pub fn get_base_revision(headers: &HeaderMap, connection_revision: &BaseRevision) -> Result<u64, HttpError> {
     match (parse_stated_revision(headers).map_err(create_input_error)?, connection_revision.get_value()) {
-        (None, 0) => Err(create_unavailable_error("the origin had not reached the replicas when the request began")),
+        (None, 0) => {
+            Err(create_unavailable_error("the origin reached no majority of the replicas when the request began"))
+        }
         (stated_revision, revision) => Ok(stated_revision.unwrap_or(revision)),
     }
 }

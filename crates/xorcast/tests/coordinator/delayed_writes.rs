@@ -33,6 +33,15 @@ enum Delay {
     PartitionedFollower,
 }
 
+/// `cluster` must have one replica.
+pub async fn wait_for_command_level(cluster: &LocalCluster) -> Result<()> {
+    let log_path = cluster.get_data_directory(NodeId::Coordinator(0)).with_extension("log");
+    let has_level = || async { Ok(std::fs::read_to_string(&log_path)?.contains("raising the command level")) };
+    xorcast_harness::wait_until("the command level", TIMEOUT, has_level).await?;
+    // This read follows the commit that the log has announced.
+    Ok(cluster.operator.api.get_config().await.map(drop)?)
+}
+
 /// A replica compares a replacement with the current version, so an origin must have its bytes.
 async fn upload_replacement(cluster: &LocalCluster, index: usize, fill_byte: u8) -> Result<Publication> {
     let publication = create_publication(&cluster.setup, index);

@@ -86,6 +86,11 @@ impl HeldWrite {
         Ok(self.request.build()?.body().and_then(reqwest::Body::as_bytes).context("the body is a stream")?.to_vec())
     }
 
+    /// Gives the client status 503, and returns the request, which the replica has not got.
+    pub fn abandon_request(self) -> reqwest::RequestBuilder {
+        self.request
+    }
+
     pub async fn forward(self) -> Result<()> {
         _ = self.response_sender.send(self.request.send().await?);
         Ok(())

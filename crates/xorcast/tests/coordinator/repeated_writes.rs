@@ -252,6 +252,64 @@ async fn waiting_phase_command_ends_at_its_timeout_and_closes_only_for_the_place
     Ok(())
 }
 
+/// The first attempt gets no answer, and the second has to wait. Meanwhile or later, the first reaches a replica.
+#[tokio::test]
+async fn write_that_ends_at_its_timeout_is_cancelled_unless_it_has_been_applied() -> Result<()> {
+    let cluster = start_cluster(1).await?;
+    crate::delayed_writes::wait_for_command_level(&cluster).await?;
+    for is_applied in [false, true] {
+        let mut proxy = InterceptingProxy::start(&cluster)?;
+        let api = ApiClient::for_cluster(&proxy.config, &cluster.setup.issue_token(Scope::Operator))?;
+        let api = api.with_retry_timeout(TIMEOUT).with_wait_timeout(std::time::Duration::ZERO, |_| ());
+        let mut delayed_request = None;
+        let intercept_writes = async {
+            let first_attempt = proxy.receive_write().await?;
+            if is_applied {
+                first_attempt.send_to_replica().await?;
+            }
+            delayed_request = Some(first_attempt.abandon_request());
+            proxy.receive_write().await?.require_wait()?;
+            proxy.forward_writes().await
+        };
+        let result = tokio::select! {
+            result = api.set_peering(false) => result,
+            error = intercept_writes => return error,
+        };
+        let status = delayed_request.expect("the write has had an attempt").send().await?.status();
+        let is_peering_enabled = cluster.operator.api.get_status().await?.is_peering_enabled;
+        match is_applied {
+            true => assert!(result.is_ok() && status == 200 && !is_peering_enabled, "{result:?}, {status}"),
+            false => {
+                assert!(matches!(result, Err(xorcast_api::ApiError::Waiting { .. })), "{result:?}");
+                assert!(status == 409 && is_peering_enabled, "{status}");
+            }
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn waiting_placement_yields_to_a_later_phase() -> Result<()> {
+    let cluster = start_cluster(1).await?;
+    let (other, mut proxy) = (&cluster.operator.api, InterceptingProxy::start(&cluster)?);
+    let api = ApiClient::for_cluster(&proxy.config, &cluster.setup.issue_token(Scope::Operator))?;
+    let intercept_writes = async {
+        proxy.receive_write().await?.require_wait()?;
+        proxy.receive_write().await?.forward().await?;
+        let waiting_write = proxy.receive_write().await?;
+        other.set_phase(Phase::Live).await?;
+        waiting_write.require_wait()?;
+        proxy.forward_writes().await
+    };
+    let result = tokio::select! {
+        result = api.change_phase(Phase::Placement, || ()) => result,
+        error = intercept_writes => return error,
+    };
+    assert!(matches!(result, Err(xorcast_api::PhaseError::Superseded(Phase::Live))), "{result:?}");
+    assert_eq!(other.get_status().await?.phase, Phase::Live);
+    Ok(())
+}
+
 #[tokio::test]
 async fn part_without_a_batch_id_is_rejected() -> Result<()> {
     let cluster = start_cluster(1).await?;

@@ -92,6 +92,17 @@ async fn subtitles_above_the_total_limit_reach_no_log() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test]
+async fn manifest_is_not_published_while_no_origin_answers() -> Result<()> {
+    let mut cluster = start_cluster(1).await?;
+    cluster.kill_node(NodeId::Origin(0)).await;
+    let api = cluster.operator.api.clone().with_retry_timeout(Duration::ZERO);
+    let error = api.publish_clips(&[create_publication(&cluster.setup, CLIP_COUNT)]).await.unwrap_err();
+    assert!(error.to_string().contains("no origin has confirmed a copy"), "{error}");
+    assert_eq!(cluster.operator.api.list_clips().await?.len(), CLIP_COUNT);
+    Ok(())
+}
+
 fn create_manifest(setup: &ClusterSetup, duration: Duration, last_start_time: Duration) -> Signed<Manifest> {
     let mut manifest = create_publication(setup, 0).manifest.payload;
     let segments = [(1, Duration::ZERO), (manifest.source_piece_count - 1, last_start_time)]

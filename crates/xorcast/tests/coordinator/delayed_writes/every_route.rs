@@ -67,9 +67,7 @@ struct Fixture {
 impl Fixture {
     async fn start() -> Result<Self> {
         let cluster = start_cluster(1).await?;
-        let log_path = cluster.get_data_directory(NodeId::Coordinator(0)).with_extension("log");
-        let has_level = || async { Ok(std::fs::read_to_string(&log_path)?.contains("raising the command level")) };
-        wait_until("the command level", TIMEOUT, has_level).await?;
+        super::wait_for_command_level(&cluster).await?;
         let url = cluster.setup.config.coordinators[0].api_address.format_url("");
         let replica = Server { role: Some(ServerRole::Coordinator), url, read_path: "/healthz" };
         let reader = build_https_client(&cluster.setup.config, ServerRole::Coordinator, None)?;
@@ -272,6 +270,19 @@ async fn publication_conflicts_with_no_write_from_before_the_previous_response_o
     fixture.cluster.recover_node(NodeId::Coordinator(0)).await?;
     assert_eq!(fixture.send_write(&early_connection, &origin, &write, None).await?.0, 503);
     Ok(())
+}
+
+/// See journal/bugs/delayed-rehearsal-ends-later-one.md.
+#[tokio::test]
+#[should_panic(expected = "known bug: a delayed rehearsal ends a later one")]
+async fn delayed_first_attempt_of_a_rehearsal_does_not_end_a_later_one() {
+    let fixture = Fixture::start().await.unwrap();
+    let [delayed, later] = fixture.create_case("put", "/v1/rehearsal").await.unwrap();
+    let earlier_connection = fixture.connect(&fixture.replica).await.unwrap();
+    fixture.apply_write(&fixture.replica, &later, None).await.unwrap();
+    fixture.send_write(&earlier_connection, &fixture.replica, &delayed, None).await.unwrap();
+    let status = fixture.read_json("/v1/rehearsal").await.unwrap();
+    assert!(status["rehearsal_id"] == 2, "known bug: a delayed rehearsal ends a later one");
 }
 
 #[tokio::test]
