@@ -25,7 +25,7 @@ use track::{Track, convert_ticks, read_handler};
 use xorcast_proto::{Geometry, MediaType};
 
 use crate::read_order::ReadOrder;
-use crate::zero_runs::list_zero_runs;
+use crate::zero_runs::list_zero_runs_from;
 use crate::{MAX_DURATION, MAX_PADDING_BYTES, Media, MediaError, read_range};
 
 const MAX_HEADER_BYTES: u64 = 16;
@@ -149,9 +149,10 @@ impl Movie {
 
     fn check_zeroed_samples(&self, file: &mut (impl Read + Seek), size_bytes: u64) -> Result<(), MediaError> {
         if self.tracks.values().any(Track::has_compressed_samples) {
-            let zero_runs = list_zero_runs(file, size_bytes)?;
-            self.tracks.values().try_for_each(|track| track.check_zeroed_samples(&zero_runs))?;
+            let mut zero_runs = list_zero_runs_from(file, size_bytes, nal_units::MIN_ZERO_RUN_BYTES)?;
             self.tracks.values().try_for_each(|track| track.check_nal_units(file, &zero_runs))?;
+            zero_runs.retain(|zeros| zeros.end - zeros.start >= MAX_PADDING_BYTES);
+            self.tracks.values().try_for_each(|track| track.check_zeroed_samples(&zero_runs))?;
         }
         Ok(())
     }

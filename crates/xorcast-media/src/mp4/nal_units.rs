@@ -5,6 +5,8 @@ use std::ops::Range;
 
 use crate::read_range;
 
+/// A file system loses at least one block.
+pub(super) const MIN_ZERO_RUN_BYTES: u64 = 4096;
 /// The usual size of the length before each NAL unit. With another, the walk leaves the sample, and finds nothing.
 const LENGTH_BYTES: u64 = 4;
 /// Bounds the reads for one sample. A picture has a few slices.
@@ -16,6 +18,12 @@ pub(super) fn find_interruption(
     sample: Range<u64>,
     zero_runs: &[Range<u64>],
 ) -> io::Result<Option<u64>> {
+    let first_run = zero_runs.get(zero_runs.partition_point(|zeros| zeros.end <= sample.start));
+    // No sample starts with two empty units.
+    let header_end = sample.start + 2 * LENGTH_BYTES;
+    if first_run.is_some_and(|zeros| zeros.start <= sample.start && header_end <= zeros.end.min(sample.end)) {
+        return Ok(Some(sample.start));
+    }
     let mut unit_start = sample.start;
     for _ in 0..MAX_UNIT_COUNT {
         if unit_start + LENGTH_BYTES > sample.end {

@@ -155,7 +155,7 @@ impl Track {
         Ok(())
     }
 
-    /// Detects zeros that are too short to reach the next sample.
+    /// Detects zeros that are too few for [`Self::check_zeroed_samples`], or within one sample.
     pub(super) fn check_nal_units(
         &self,
         file: &mut (impl Read + Seek),
@@ -163,10 +163,10 @@ impl Track {
     ) -> Result<(), MediaError> {
         for (samples, sample_bytes) in self.compressed_runs.iter().filter(|_| self.has_nal_units) {
             let mut next_start = samples.start;
-            while let Some(zeros) = zero_runs.get(zero_runs.partition_point(|zeros| zeros.start < next_start))
-                && zeros.start < samples.end
+            while let Some(zeros) = zero_runs.get(zero_runs.partition_point(|zeros| zeros.end <= next_start))
+                && zeros.start.max(next_start) < samples.end
             {
-                let start = zeros.start - (zeros.start - samples.start) % sample_bytes;
+                let start = next_start + zeros.start.saturating_sub(next_start) / sample_bytes * sample_bytes;
                 next_start = start + sample_bytes;
                 if let Some(offset) = find_interruption(file, start..next_start, zero_runs)? {
                     return Err(Mp4Error::ZeroedSamples { id: self.id, offset }.into());

@@ -71,3 +71,22 @@ fn zeros_within_one_h264_or_hevc_sample_are_damage_but_padding_is_not() {
     assert!(bytes.split(|&byte| byte != 0).any(|zeros| zeros.len() > 16_384));
     probe_bytes(&bytes).unwrap();
 }
+
+#[test]
+fn one_zeroed_block_is_damage_anywhere_in_h264_samples() {
+    let bytes = encode_file(
+        "a.mp4",
+        "-vf scale=640:360,noise=alls=20:allf=t -frames:v 12 -c:v libx264 -crf 30 -preset ultrafast -threads 1",
+    );
+    probe_bytes(&bytes).unwrap();
+    let is_accepted = |&offset: &usize| {
+        let mut damaged = bytes.clone();
+        damaged[offset..offset + 4096].fill(0);
+        // After a start code or at the end of a unit, zeros can be padding.
+        damaged[offset + 4096] |= 2;
+        probe_bytes(&damaged).is_ok()
+    };
+    let offsets = Vec::from_iter((4096..bytes.len() - 12_288).step_by(4096));
+    assert!(offsets.len() > 20, "the file has {} bytes", bytes.len());
+    assert_eq!(Vec::from_iter(offsets.into_iter().filter(is_accepted)), [0_usize; 0]);
+}
