@@ -10,8 +10,10 @@ use super::status::{fetch_reports, get_serving_status, get_status};
 use crate::api_command::{ApiArguments, block_on};
 use crate::wait_arguments::{WaitArguments, create_wait_reporter};
 
-/// No frame of an order leaves later than this, even if its phone was suspended with the order in its socket.
-const ORDER_LIFETIME: Duration = LEASE_DURATION.saturating_add(MAX_ORDER_DELAY).saturating_add(FRAME_LIFETIME);
+/// No frame of an order leaves later than this, even if its phone was suspended with the order in its socket. A frame
+/// can wait for its lifetime in a pacer that is itself late by as much.
+const ORDER_LIFETIME: Duration =
+    LEASE_DURATION.saturating_add(MAX_ORDER_DELAY).saturating_add(FRAME_LIFETIME.saturating_mul(2));
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
@@ -126,6 +128,13 @@ impl RadioMonitor {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn radio_is_not_idle_while_a_late_pacer_can_send_the_last_frame() {
+        let start = Instant::now();
+        let mut monitor = RadioMonitor::new(start, 1);
+        assert!(monitor.find_obstacle(start + Duration::from_millis(6900), true, None).is_some());
+    }
 
     #[test]
     fn radio_is_idle_after_the_earlier_requests_and_the_orders_of_every_replica() {
