@@ -76,4 +76,19 @@ Each ran for 40 s on one core of a loaded machine, with overflow checks and with
 `wire` failed after 185,942 inputs. A signed payload could have further bytes after its end, which were ignored, so one signature was valid for many encodings. No field could be changed that way. They are now an error.
 Earlier runs had begun without a corpus, and had not guessed a nested payload. `clip_table` ran only 404 inputs a second, so its result is weak.
 
-These parsers have no target, because they are private to their crates: the gateway's queries, the origin's fill paths and ranges, the seat map's rows, and the requests between replicas.
+## Seat maps, the origin's and the gateway's requests, and those between replicas
+
+These four parsers were private to their crates, and had no target. Each run below lasted 60 s on a loaded machine, built as above with `-Copt-level=1`. None found a failure.
+
+| Target | New in it | Inputs | Covered edges |
+| --- | --- | --- | --- |
+| `seat_map` | The whole target: every seat is in a cell of the venue | 15,073 | 1,591 |
+| `origin_request` | The whole target: fill paths and ranges stay within their limits | 1,457,894 | 355 |
+| `replica_request` | The whole target: a round trip, from the frozen messages. It does not run the handlers | 1,350,919 | 2,713 |
+| `http_values` | The gateway's queries; the checks of metadata | 691,811 | 3,113 |
+| `text_values` | Zones in brackets; languages | 494,758 | 3,620 |
+| `subtitles` | The SubRip parser | 60,773 | 622 |
+| `csv`, `clip_table` | Ambiguous periods; longer column names | 18,431 and 5,368 | 1,271 and 2,138 |
+| `media`, `poster` | | 390,758 and 101,686 | 1,128 and 4,321 |
+
+The three CSV targets ran 88 to 302 inputs a second, so their results are weak.

@@ -13,6 +13,6 @@ while the purge was still in the first. That needs an opt-out from another threa
 **Fix.** The driver writes to the radio's queue under its own lock, and the multicast back end starts no frame while a purge is queued. An opt-out takes effect at once as before,
 but completes only when the socket is writable again, or after 5 s.
 
-**Limit.** A writable socket can still hold short datagrams, such as those of a test's small symbols, and the queue of a Wi-Fi chip is invisible.
+**Limit.** On Linux and Android, the opt-out [now waits](../phone-radio-cost.md) until the socket is empty. Elsewhere, a writable socket can still hold short datagrams. No system call shows or purges the queue of a Wi-Fi chip, so no fix is possible for that.
 
 **Test.** `multicast::kernel_holds_no_frame_of_a_drained_radio` in xorcast-radio.

@@ -14,7 +14,7 @@ lease, the longest `DelayedOrder` and a frame's lifetime. Replicas report both a
 **Rejected, without an attempt.** A shorter expiry only narrows the interval, and declines useful orders that slow storage or a starved planner has delayed. Declining orders
 after a suspension misses the orders that were slow in the network.
 
-**Limit.** A request that was accepted with peering uses the radio whenever it resumes, also if its suspension has outlasted its record, which ends 10 to 20 s after its deadline.
+**Limit,** [since removed](peering-off-ignores-open-play.md). A request that was accepted with peering used the radio whenever it resumed, also if its suspension has outlasted its record, which ends 10 to 20 s after its deadline.
 
 **Tests.** `peering_off_returns_after_the_last_order_has_expired` (system) and `radio_is_idle_after_the_earlier_requests_and_the_orders_of_every_replica`.
 `order_that_has_waited_during_a_short_suspension_expires_with_its_lease` replaces the test that expected the phone to decline a valid order. Two testers' scripts kill the

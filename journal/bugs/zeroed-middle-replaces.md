@@ -11,6 +11,6 @@ an AVI chunk header among the frames. HLS segments get the same checks. None of 
 
 **Cost.** One more sequential read of an MP4 or MPEG-TS file. `clip segment` refuses a stored file with such a run, as for other damage.
 
-**Limits.** Shorter runs pass, and so do zeros within one sample or in uncompressed MP4 tracks, because complete files have them too. Encrypted segments are not checked, nor are CMAF byte ranges whose initialization section is another file.
+**Limits.** Shorter runs pass, and so do zeros within one sample, [except in H.264 and HEVC](zeros-within-a-sample.md), or in uncompressed MP4 tracks, because complete files have them too. Encrypted segments are not checked, nor are CMAF byte ranges whose initialization section is another file.
 
 **Tests.** The four of `zero_runs` in xorcast-media failed without the fix.
