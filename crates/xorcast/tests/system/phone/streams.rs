@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use tokio::sync::watch;
 use xorcast_harness::{NodeId, PhoneOptions, wait_until};
 use xorcast_net::build_loopback_client;
 use xorcast_phone::console::Command;
 use xorcast_phone::gateway::IDLE_DOWNLOAD_TIMEOUT;
 use xorcast_phone::{Phone, damage_cache};
 
+use super::current_version::start_proxy;
 use super::*;
 
 async fn start_app(cluster: &LocalCluster, quota_bytes: u64) -> Result<Phone> {
@@ -26,25 +28,31 @@ async fn publish_segmented_clip(cluster: &LocalCluster, seed: u64) -> Result<()>
     cluster.operator.wait_for_allocation().await
 }
 
-/// Without the overrides, the comparison with the current version would wait for the paused origin.
-async fn replace_without_origin(cluster: &LocalCluster, publications: &[xorcast_api::Publication]) -> Result<()> {
-    let api = cluster.operator.api.clone().with_overrides(xorcast_api::Overrides::ALL);
-    Ok(api.publish_clips(publications).await.map(drop)?)
+/// Returns a phone without a cache, and the switch of its link to the origins' fetch ports. The link is down at first.
+async fn start_app_without_origin(cluster: &LocalCluster) -> Result<(Phone, watch::Sender<bool>)> {
+    let mut options = cluster.build_app_options(PHONE, 0);
+    let is_link_up = watch::Sender::new(false);
+    for origin in &mut options.cluster.origins {
+        origin.fetch_address = start_proxy(origin.fetch_address.to_string(), is_link_up.subscribe()).await?.into();
+    }
+    let phone = Phone::start(options).await?;
+    assert!(phone.get_catalog().wait_until_synchronized(TIMEOUT).await);
+    Ok((phone, is_link_up))
 }
 
 #[tokio::test]
 async fn stream_pins_its_version_through_a_replacement_and_a_takedown() -> Result<()> {
     let _permit = acquire_cluster_permit().await;
-    let mut cluster = start_cluster(1).await?;
-    let (phone, client) = (start_app(&cluster, 0).await?, build_loopback_client());
+    let cluster = start_cluster(1).await?;
+    let (phone, is_link_up) = start_app_without_origin(&cluster).await?;
+    let client = build_loopback_client();
     let replacement = cluster.operator.upload_clip(generate_clip("0", 1)).await?;
     cluster.operator.start_match().await?;
-    cluster.pause_node(NodeId::Origin(0));
     let stream = phone.request_clip("0").wait_for_stream().await?;
     let response = client.get(&stream.url).send().await?;
-    replace_without_origin(&cluster, &[replacement]).await?;
+    cluster.operator.api.publish_clips(&[replacement]).await?;
     cluster.operator.api.take_down_clips(&["0".to_owned()]).await?;
-    cluster.recover_node(NodeId::Origin(0)).await?;
+    is_link_up.send_replace(true);
     assert!(response.bytes().await? == generate_clip("0", 0).content);
 
     let url = stream.url.clone();
@@ -113,8 +121,9 @@ async fn wait_for_catalog_url(phone: &Phone, clip_id: &str, version: u32) -> Res
 #[tokio::test]
 async fn catalog_url_is_admitted_once_and_serves_its_version_until_a_takedown() -> Result<()> {
     let _permit = acquire_cluster_permit().await;
-    let mut cluster = start_cluster(2).await?;
-    let (phone, client) = (start_app(&cluster, 0).await?, build_loopback_client());
+    let cluster = start_cluster(2).await?;
+    let (phone, is_link_up) = start_app_without_origin(&cluster).await?;
+    let client = build_loopback_client();
     let [url, unread_url] = [wait_for_catalog_url(&phone, "0", 1).await?, wait_for_catalog_url(&phone, "1", 1).await?];
     let mut replacements = Vec::new();
     for clip_id in ["0", "1"] {
@@ -123,13 +132,11 @@ async fn catalog_url_is_admitted_once_and_serves_its_version_until_a_takedown() 
     cluster.operator.start_match().await?;
 
     // The player leaves before the first byte, for longer than a download of `/clips/{id}` would last.
-    cluster.pause_node(NodeId::Origin(0));
     assert_eq!(client.get(&url).send().await?.status(), 200);
-    replace_without_origin(&cluster, &replacements).await?;
+    cluster.operator.api.publish_clips(&replacements).await?;
     tokio::time::sleep(IDLE_DOWNLOAD_TIMEOUT + Duration::from_millis(200)).await;
-    cluster.recover_node(NodeId::Origin(0)).await?;
+    is_link_up.send_replace(true);
     let new_url = wait_for_catalog_url(&phone, "0", 2).await?;
-    // New requests are refused until the origin has its shares again.
     wait_until("an acceptance", TIMEOUT, async || Ok(client.get(&new_url).send().await?.status() != 503)).await?;
     assert!(client.get(&new_url).send().await?.bytes().await? == generate_clip("0", 7).content);
     assert_eq!(client.get(&unread_url).send().await?.status(), 404);
