@@ -72,7 +72,7 @@ impl PlannerLink {
         self.connected_replicas.iter().for_each(|&replica| _ = self.send_to_replica(replica, message.clone(), outputs));
     }
 
-    /// Sends `Close`, and repeats it to a new planner if the current one fails at about this time.
+    /// Sends `Close`, and repeats it on the next connection or to the next planner, unless the current one outlives it.
     pub fn send_close(&mut self, now: Timestamp, serial: RequestSerial, outputs: &mut Vec<Output>) {
         let is_sent = self.send_to_planner(PhoneMessage::Close { serial }, outputs);
         if self.recent_closes.len() == MAX_OPEN_REQUESTS_PER_PHONE {
@@ -81,12 +81,16 @@ impl PlannerLink {
         self.recent_closes.push(RecentClose { serial, sent_at: is_sent.then_some(now) });
     }
 
-    fn repeat_closes(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {
-        for RecentClose { serial, sent_at } in std::mem::take(&mut self.recent_closes) {
-            if sent_at.is_none_or(|sent_at| now - sent_at <= FALLBACK_TIMEOUT) {
-                self.send_to_planner(PhoneMessage::Close { serial }, outputs);
-            }
+    fn repeat_closes(&mut self, outputs: &mut Vec<Output>) {
+        for RecentClose { serial, .. } in std::mem::take(&mut self.recent_closes) {
+            self.send_to_planner(PhoneMessage::Close { serial }, outputs);
         }
+    }
+
+    /// The planner has just replied, so it has committed each `Close` that is older than [`FALLBACK_TIMEOUT`].
+    /// The age alone shows nothing, because a partition can last any time.
+    fn remove_delivered_closes(&mut self, now: Timestamp) {
+        self.recent_closes.retain(|close| close.sent_at.is_none_or(|sent_at| now - sent_at <= FALLBACK_TIMEOUT));
     }
 
     pub fn stop_expecting_reply(&mut self) {
@@ -214,6 +218,7 @@ impl Phone {
         }
         if self.link.get_planner() == Some(replica) {
             self.link.stop_expecting_reply();
+            self.link.remove_delivered_closes(now);
             if !self.undecided_requests.is_empty() {
                 self.expect_reply(now);
             }
@@ -258,7 +263,7 @@ impl Phone {
     }
 
     fn synchronize_planner(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {
-        self.link.repeat_closes(now, outputs);
+        self.link.repeat_closes(outputs);
         self.repeat_requests(now, outputs);
     }
 
@@ -274,7 +279,6 @@ impl Phone {
         self.decline_unconfirmed_orders(outputs);
         if self.get_cell() != previous_cell {
             self.link.epoch = None;
-            self.link.recent_closes.retain(|close| close.sent_at.is_none());
         }
         if !self.update_sharing(now, outputs) {
             self.broadcast_status(outputs);

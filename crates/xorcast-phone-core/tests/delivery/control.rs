@@ -116,6 +116,31 @@ fn close_that_a_crashed_planner_missed_reaches_its_successor() {
     assert!(fixture.has_sent_close(1, 1));
 }
 
+/// See journal/bugs/close-lost-in-partition.md.
+#[test]
+fn close_is_repeated_after_a_partition_of_any_length_unless_the_planner_has_replied_long_after_it() {
+    let recoveries: [fn(&mut Fixture); _] = [
+        |fixture| fixture.connect_replica(0),
+        |fixture| fixture.announce_epoch(CELL, NEXT_EPOCH),
+        |fixture| {
+            fixture.move_to_cell(Some(CellId(0)));
+            fixture.announce_epoch(CellId(0), NEXT_EPOCH);
+        },
+    ];
+    for recover in recoveries {
+        let mut fixture = Fixture::new();
+        for serial in [1, 2] {
+            fixture.start_download(serial, &Clip::new(1, 4));
+            fixture.cancel_request(serial);
+            fixture.advance_time(3 * DEADLINE);
+        }
+        fixture.log.messages.clear();
+        recover(&mut fixture);
+        let planner = fixture.phone.get_epoch().unwrap().replica.0;
+        assert_eq!([1, 2].map(|serial| fixture.has_sent_close(planner, serial)), [false, true]);
+    }
+}
+
 #[test]
 fn refused_request_is_closed_if_a_former_planner_can_have_admitted_it() {
     let mut fixture = Fixture::new();
