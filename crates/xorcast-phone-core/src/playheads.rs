@@ -93,8 +93,14 @@ impl Playheads {
         self.include_keyframe();
     }
 
-    pub fn clear_positions(&mut self) {
-        (self.reported, self.readers) = Default::default();
+    /// Drops all playheads, but finishes those of `waiting_reads` that one of them would have served.
+    pub fn end_jumps(&mut self, now: Timestamp, waiting_reads: &[Range<u64>]) {
+        let playheads = Vec::from_iter(self.reported.take().into_iter().chain(std::mem::take(&mut self.readers)));
+        for range in waiting_reads {
+            if playheads.iter().any(|playhead| playhead.range.contains(&range.start)) {
+                self.finish_waiting_read(now, range.clone());
+            }
+        }
     }
 
     /// Records that a player waits for `range`, whose first byte is not in `readable`.

@@ -290,11 +290,15 @@ impl Phone {
 
     /// Deletes the data of ended downloads until the storage has space for the download of a clip of `size_bytes`.
     /// An accepted download cannot wait for a release.
-    pub(super) fn reclaim_space(&mut self, size_bytes: u64, outputs: &mut Vec<Output>) {
+    pub fn reclaim_space(&mut self, size_bytes: u64, outputs: &mut Vec<Output>) {
+        let storage = self.storage.clone();
+        self.delete_copies_while(|| storage.lacks_space(DOWNLOAD_BUFFER_COUNT, size_bytes), outputs);
+    }
+
+    /// Deletes the data of ended downloads, without a release, for as long as `lacks_space` returns `true`.
+    pub fn delete_copies_while(&mut self, lacks_space: impl Fn() -> bool, outputs: &mut Vec<Output>) {
         let mut has_deleted = false;
-        while self.storage.lacks_space(DOWNLOAD_BUFFER_COUNT, size_bytes)
-            && (self.retained.delete_next_copy(&*self.storage) || self.storage.release_clip())
-        {
+        while lacks_space() && (self.retained.delete_next_copy(&*self.storage) || self.storage.release_clip()) {
             has_deleted = true;
         }
         if has_deleted {

@@ -26,12 +26,25 @@ pub(super) struct PlayState {
     is_undecided: bool,
     /// After a refusal, no read starts an admission before this time.
     retry_at: Timestamp,
+    /// The position of a read that waits for `retry_at`. The reads of a refused booking fail instead.
+    deferred_read_position: Option<Duration>,
 }
 
 impl PlayState {
     pub fn new(clip_id: String) -> Self {
-        let (booking, retry_at) = (BookingState::Booked, Timestamp::default());
-        Self { clip_id, booking, paused_at: None, unbooked_position: None, is_undecided: false, retry_at }
+        Self {
+            clip_id,
+            booking: BookingState::Booked,
+            paused_at: None,
+            unbooked_position: None,
+            is_undecided: false,
+            retry_at: Timestamp::default(),
+            deferred_read_position: None,
+        }
+    }
+
+    pub fn get_retry_time(&self) -> Option<Timestamp> {
+        self.deferred_read_position.map(|_| self.retry_at)
     }
 
     pub fn get_release_time(&self) -> Option<Timestamp> {
@@ -73,9 +86,13 @@ impl Phone {
         let request = &mut self.accepted_requests[index];
         if !request.is_booked()
             && let Some(play) = &mut request.play
-            && (play.paused_at.is_none() && !play.is_undecided && now >= play.retry_at)
+            && (play.paused_at.is_none() && !play.is_undecided)
         {
-            play.unbooked_position.get_or_insert(position);
+            if now >= play.retry_at {
+                play.unbooked_position.get_or_insert(position);
+            } else if play.booking == BookingState::Released {
+                play.deferred_read_position.get_or_insert(position);
+            }
         }
     }
 
@@ -92,6 +109,11 @@ impl Phone {
     }
 
     fn advance_play(&mut self, now: Timestamp, index: usize, download_index: usize, outputs: &mut Vec<Output>) {
+        let play = self.get_play(index);
+        let due_position = play.deferred_read_position.take_if(|_| now >= play.retry_at);
+        if let Some(position) = due_position {
+            self.record_play_read(now, index, position);
+        }
         let (request, download) = (&self.accepted_requests[index], &self.downloads[download_index]);
         let play = request.play.as_ref().expect("the request is a play");
         let is_long_pause = play.get_release_time().is_some_and(|time| time <= now);
@@ -164,6 +186,7 @@ impl Phone {
         let resumed = ResumedPlay { content, encoding_hash, deficits, acceptance };
         let play = self.get_play(index);
         play.is_undecided = true;
+        play.deferred_read_position = None;
         play.unbooked_position.take_if(|unbooked| *unbooked == position);
         let (clip_id, play) = (play.clip_id.clone(), Box::new(PlayRequest { position, resumed: Some(resumed) }));
         self.announce_booking(now, index, BookingState::Pending, outputs);

@@ -80,11 +80,14 @@ impl AcceptedRequest {
     }
 
     pub fn get_timeout(&self) -> Option<Timestamp> {
+        if !self.is_booked() {
+            return self.play.as_ref()?.get_retry_time();
+        }
         let decision = self.unconfirmed.as_ref().map(|unconfirmed| unconfirmed.request.get_timeout());
         let final_fetch = self.deadlines.get_timeout().map(|time| time.max(self.progress.suspension_reported_until));
         let release = self.play.as_ref().and_then(|play| play.get_release_time());
         let timeouts = [decision, final_fetch, release, Some(self.progress.next_report_at)];
-        timeouts.into_iter().flatten().min().filter(|_| self.is_booked())
+        timeouts.into_iter().flatten().min()
     }
 
     pub fn describe_clip(&self, manifest: &xorcast_proto::Manifest) -> ClipVersion {

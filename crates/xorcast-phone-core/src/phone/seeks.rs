@@ -36,10 +36,10 @@ impl Phone {
         let is_paced = self.accepted_requests[request_index].play.is_some()
             && (segment == 0 || download.segments[segment].is_decoded());
         if is_paced {
-            download.seek.iter_mut().for_each(|seek| seek.playheads.clear_positions());
+            download.seek.iter_mut().for_each(|seek| seek.playheads.end_jumps(now, &download.waiting_reads));
         } else if download.manifest.payload.playback.is_some() {
             let piece_bytes = self.config.geometry.piece_bytes();
-            let waiting_reads = std::mem::take(&mut download.waiting_reads);
+            let waiting_reads = download.waiting_reads.clone();
             let playheads = &mut download.enable_seeking(self.config.deadline).playheads;
             playheads.report_position(now, position, piece_bytes);
             waiting_reads.into_iter().for_each(|range| playheads.finish_waiting_read(now, range));

@@ -17,3 +17,4 @@ mod sharing;
 mod slow_links;
 mod stress;
 mod surplus_repair;
+mod termination;

@@ -1,3 +1,4 @@
+use std::ops::Range;
 use std::time::Duration;
 
 use xorcast_phone_core::{BookingState, LONG_PAUSE, RequestCall, RequestEvent, RequestKind};
@@ -212,4 +213,48 @@ fn request_for_the_same_clip_completes_a_play_that_waits_for_its_admission() {
     (1..4).for_each(|segment| deliver_segment(&mut fixture, &clip, segment));
     fixture.verify_completion(1, &clip);
     assert!(fixture.has_sent_close(0, list_readmissions(&fixture)[0].0) && fixture.phone.count_open_requests() == 0);
+}
+
+/// See journal/bugs/read-hangs-after-refused-booking.md.
+#[test]
+fn read_of_a_released_play_within_the_retry_delay_books_when_that_ends() {
+    let (mut fixture, clip) = start_released_play();
+    deliver_segment_by_jump(&mut fixture, &clip, 3);
+    resume_play(&mut fixture, SEGMENT_DURATION);
+    let (serial, reason) = (RequestSerial(list_readmissions(&fixture)[1].0), RefusalReason::Overloaded);
+    fixture.send_message(0, CoordinatorMessage::Refused { serial, reason, retry_after: RETRY_AFTER });
+    resume_play(&mut fixture, 3 * SEGMENT_DURATION);
+    assert_eq!(get_booking(&fixture), BookingState::Released);
+
+    read_segment(&mut fixture, &clip, 2);
+    fixture.advance_time(RETRY_AFTER - MICROSECOND);
+    assert_eq!(list_readmissions(&fixture).len(), 2);
+    fixture.advance_time(MICROSECOND);
+    assert_eq!(list_readmissions(&fixture)[2].1.position, 2 * SEGMENT_DURATION);
+}
+
+fn deliver_segment_by_jump(fixture: &mut Fixture, clip: &Clip, segment: usize) {
+    let position = SEGMENT_DURATION * segment as u32;
+    resume_play(fixture, position);
+    accept_play(fixture, clip, list_readmissions(fixture).last().unwrap().0, position);
+    deliver_segment(fixture, clip, segment);
+}
+
+/// See journal/bugs/jump-back-freezes-player.md.
+#[test]
+fn jump_back_to_a_decoded_segment_finishes_the_waiting_read_of_the_previous_jump() {
+    let (mut fixture, clip) = start_play(2);
+    resume_play(&mut fixture, 3 * SEGMENT_DURATION);
+    read_segment(&mut fixture, &clip, 3);
+    resume_play(&mut fixture, Duration::ZERO);
+    for index in 0..2 {
+        let (serial, play) = list_readmissions(&fixture).remove(index);
+        accept_play(&mut fixture, &clip, serial, play.position);
+    }
+    while let Some(fetch) = fixture.log.fetches.pop() {
+        clip.build_chunks(&fetch).into_iter().for_each(|chunk| fixture.send_response(fetch.origin, chunk));
+    }
+    let Range { start, end } = clip.manifest.payload.get_segment_range(3);
+    let readable = fixture.log.readable_ranges.iter().find(|range| range.contains(&start));
+    assert!(readable.is_some_and(|range| range.end < end), "{:?}", fixture.log.readable_ranges);
 }
