@@ -45,4 +45,4 @@ In virtual time, as rebuildable clips at the forecast and at the tolerated refus
 ## What remains
 
 - With 6 copies the season [stays below the fresh venue](bugs/small-quota-season-loses-coverage.md), and with 10 it lacks one clip of 19.
-- A spread clip that becomes whole keeps its layout, so its phones hold recovery pieces instead of the file. That now includes a renewed clip whose weight returns.
+- A spread clip that becomes whole keeps its layout, so its phones hold recovery pieces instead of the file, [unless it has several segments](bugs/whole-clip-lacks-pieces.md).

@@ -482,3 +482,19 @@ fn low_renditions_get_the_storage_that_the_origin_and_the_channels_make_necessar
     let small_counts = count_whole_renditions(&build_parameters(14_000.0, 0.0), 25);
     assert!(matches!(small_counts, [..=1, 8..=20]), "{small_counts:?}");
 }
+
+/// journal/bugs/spare-quota-leaves-clip-incomplete.md
+#[test]
+#[should_panic(expected = "known bug: a segment lacks pieces despite spare quota")]
+fn phone_with_spare_quota_stores_enough_pieces_of_each_segment() {
+    let (_, _, allocation) = build_reference(VenueParameters::reference(50).scheme);
+    let mut pieces = Vec::new();
+    for entry in allocation.build_assignment(Role(0), 1 << 40) {
+        let source_counts = [40, entry.layout.source_piece_count - 40];
+        let (map, mut stored_counts) = (xorcast_proto::PieceMap::new(&source_counts), [0; 2]);
+        list_pieces(&entry.layout, Role(0), entry.piece_count, &mut pieces);
+        pieces.iter().for_each(|&piece| stored_counts[map.locate_piece(piece).0] += 1);
+        let is_complete = stored_counts.iter().zip(source_counts).all(|(&stored, source)| stored >= source);
+        assert!(is_complete, "known bug: a segment lacks pieces despite spare quota");
+    }
+}

@@ -46,6 +46,8 @@ pub struct AllocationJob {
     frozen_layouts: Vec<Layout>,
     /// Phones have the time to replace their pieces of a version.
     can_renew_contents: bool,
+    /// The versions that have several segments.
+    segmented_contents: BTreeSet<ContentId>,
     /// The retired versions with open requests. They get no storage, and planners need their layouts.
     retired_clips: Vec<ClipAllocation>,
     base_revision: u64,
@@ -64,7 +66,8 @@ impl AllocationJob {
 
     fn compute_renewal(&self) -> Option<Command> {
         let frozen_layouts = if self.can_renew_contents { &self.frozen_layouts[..] } else { &[] };
-        let contents = list_obsolete_layouts(&self.parameters, &self.clips, frozen_layouts);
+        let is_segmented = |content| self.segmented_contents.contains(&content);
+        let contents = list_obsolete_layouts(&self.parameters, &self.clips, frozen_layouts, is_segmented);
         (!contents.is_empty()).then_some(Command::RenewContents(contents))
     }
 
@@ -175,8 +178,11 @@ impl VenueState {
         let retired_contents: BTreeSet<_> =
             self.open_requests.values().map(|request| request.content).filter(is_retired).collect();
         let retired_clips = retired_contents.into_iter().filter_map(|content| self.allocation.get_clip(content));
+        let is_segmented =
+            |content: &ContentId| self.catalog.versions[content].version.manifest.payload.list_segments().len() > 1;
         AllocationJob {
             parameters: parameters.clone(),
+            segmented_contents: clips.iter().map(|clip| clip.content).filter(is_segmented).collect(),
             clips,
             prematch_clips,
             cells,

@@ -175,3 +175,32 @@ fn formerly_whole_clip_gets_a_new_content_id_once_and_only_in_placement() {
         assert_eq!((new.version, new.encoding_hash, new.content != old.content), expected);
     }
 }
+
+/// See journal/bugs/whole-clip-lacks-pieces.md.
+#[test]
+fn spread_clip_with_segments_is_renewed_once_when_it_becomes_whole() {
+    let mut venue = Venue::new(40, 16.6, &Vec::from_iter(0..CLIP_COUNT));
+    let mut segmented = create_clip(CLIP_COUNT, 5.0);
+    let manifest = &mut segmented.manifest.payload;
+    manifest.playback =
+        Some(Playback::at_constant_rate(manifest.geometry, manifest.size_bytes, Duration::from_secs(60)));
+    let piece_counts = Vec::from_iter(manifest.list_segments().iter().map(|segment| segment.source_piece_count));
+    venue.change_catalog(Command::Publish(vec![segmented.clone()]));
+    venue.admit_crowd(&[1]);
+    let find_layout = |venue: &Venue, clip: u32| {
+        let content = venue.state.get_current_version(&clip.to_string()).unwrap().content;
+        venue.state.get_allocation().clips.iter().find(|clip| clip.layout.content == content).unwrap().layout
+    };
+    let [unsegmented_layout, spread_layout] = [0, CLIP_COUNT].map(|clip| find_layout(&venue, clip));
+    assert!(spread_layout.placed_piece_count > spread_layout.source_piece_count, "{spread_layout:?}");
+
+    let popular = vec![create_clip(0, 4000.0), Publication { forecast_weight: Some(4000.0), ..segmented }];
+    venue.change_catalog(Command::Publish(popular));
+    assert_eq!(venue.state.compute_renewal(&venue.parameters), None);
+    assert_eq!(find_layout(&venue, 0), unsegmented_layout);
+    let (layout, mut pieces) = (find_layout(&venue, CLIP_COUNT), Vec::new());
+    xorcast_placement::list_pieces(&layout, Role(0), layout.source_piece_count, &mut pieces);
+    let (map, mut stored_counts) = (PieceMap::new(&piece_counts), vec![0; piece_counts.len()]);
+    pieces.into_iter().for_each(|piece| stored_counts[map.locate_piece(piece).0] += 1);
+    assert_eq!(stored_counts, piece_counts);
+}
