@@ -5,7 +5,7 @@ use crate::phone::network_change::isolation::run_in_namespaces;
 
 const NGINX_CONFIG: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/nginx/xorcast-fill.conf");
 
-const SCRIPT: &str = r#"
+const SETUP: &str = r#"
     PATH=$PATH:/usr/sbin
     count_origin_bytes() {
         for url in ${origin_urls[@]}; do call_api $url/metrics; done |
@@ -39,7 +39,9 @@ EOF
     expect_error 'expected https://HOST' xorcast config cdn http://localhost
     expect_error 'a private key' xorcast config cdn https://localhost --ca-certificate fill.key
     xorcast config cdn https://localhost --ca-certificate fill.pem
+"#;
 
+const SCRIPT: &str = r#"
     fill_phone 0
     missed_bytes=$(count_origin_bytes cdn)
     fill_phone 1
@@ -78,12 +80,55 @@ EOF
     fill_phone 0
 "#;
 
+/// Each download would take about a minute through the cache, but no object reaches its timeout.
+const KICKOFF_SCRIPT: &str = r#"
+    stop_process $nginx_pid
+    sed -i 's/http {/http { limit_rate 100k;/' nginx.conf
+    nginx -p . -c nginx.conf -e stderr & nginx_pid=$!
+    wait_until '[[ $(get_status https://localhost/) == 404 ]]'
+    head -c 8000000 /dev/urandom > foul.bin
+    xorcast clip publish foul.bin
+    count_objects() { grep -c fill-objects access.log || true; }
+
+    start_phone
+    wait_until '(( $(count_objects) > 1 ))'
+    xorcast phase live
+    wait_until "grep -E '\"stored_bytes\":[0-9]{7}.*\"is_complete\":true' $phone.events"
+    (( $(count_origin_bytes cdn) < 4000000 ))
+    stop_process $phone_pid
+
+    xorcast phase closed
+    rm -r $phone
+    : > access.log
+    start_phone --quota-bytes 0
+    start_play() {
+        curl -sSN "$(grep -om1 'http://[^"]*' $phone.events)/offline-plays/foul" > play.events & play_pid=$!
+        wait_until "grep -q accepted play.events || ! kill -0 $play_pid"
+        grep -q accepted play.events
+    }
+    wait_until start_play
+    wait_until '(( $(count_objects) > 1 ))'
+    xorcast phase live
+    wait_until 'grep -E "completed|not_playable_offline" play.events'
+    grep -F 'status 403' play.events
+"#;
+
 #[tokio::test]
 async fn phones_fill_through_nginx_and_from_the_origin_when_it_lies_or_stops() {
+    run_cdn_script(SCRIPT).await;
+}
+
+/// See journal/bugs/cdn-download-outlasts-kickoff.md.
+#[tokio::test]
+async fn kickoff_ends_a_fill_and_an_offline_play_through_nginx() {
+    run_cdn_script(KICKOFF_SCRIPT).await;
+}
+
+async fn run_cdn_script(script: &str) {
     let permit = crate::acquire_cluster_permit().await;
     if !run_in_namespaces() {
         // The script takes its own permit in this process, which can have only one.
         drop(permit);
-        run_cluster_script(&format!("nginx_config='{NGINX_CONFIG}'\n{SCRIPT}")).await;
+        run_cluster_script(&format!("nginx_config='{NGINX_CONFIG}'\n{SETUP}\n{script}")).await;
     }
 }
