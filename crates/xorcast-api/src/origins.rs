@@ -32,6 +32,10 @@ pub struct OriginClip {
     pub is_embargoed: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub expires_at: Option<xorcast_proto::Timestamp>,
+    /// Of an original, the encoding hashes of the earlier ones since the clip's last takedown, in hexadecimal.
+    /// An offline play that has started with one of them may finish it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub replaced_hashes: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

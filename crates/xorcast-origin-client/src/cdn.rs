@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use http_body_util::Empty;
 use hyper::{Request, StatusCode, header};
+use tokio::sync::watch;
 use tokio::time::Instant;
 use xorcast_coding::{VerifyingKey, digest_piece, format_hash};
 use xorcast_config::{BaseUrl, ClusterConfig, ConfigError};
@@ -25,6 +26,36 @@ const MAX_RETRY_DELAY: Duration = Duration::from_mins(5);
 /// The delay is at least this many times the duration of the failed download, so timeouts cost little of the fill's time.
 const RETRY_DELAY_FACTOR: u32 = 4;
 
+/// The time for which a CDN is not used after its failures. Clones share it.
+#[derive(Clone, Default)]
+pub struct CdnBackoff(watch::Sender<Option<CdnFailure>>);
+
+#[derive(Clone, Copy)]
+struct CdnFailure {
+    failed_at: Instant,
+    retry_delay: Duration,
+}
+
+impl CdnBackoff {
+    pub fn reset(&self) {
+        self.0.send_replace(None);
+    }
+
+    fn has_ended(&self) -> bool {
+        self.0.borrow().is_none_or(|failure| failure.failed_at.elapsed() >= failure.retry_delay)
+    }
+
+    /// Returns whether it is the first failure since a reset. Downloads that overlap double the delay only once.
+    fn record_failure(&self, started_at: Instant) -> bool {
+        let previous = *self.0.borrow();
+        let get_delay = |failure: CdnFailure| failure.retry_delay * if started_at < failure.failed_at { 1 } else { 2 };
+        let min_delay = MIN_RETRY_DELAY.max(started_at.elapsed() * RETRY_DELAY_FACTOR);
+        let retry_delay = previous.map_or(Duration::ZERO, get_delay).max(min_delay).min(MAX_RETRY_DELAY);
+        self.0.send_replace(Some(CdnFailure { failed_at: Instant::now(), retry_delay }));
+        previous.is_none()
+    }
+}
+
 pub(crate) struct CdnClient {
     url: BaseUrl,
     connection: HttpConnection,
@@ -34,8 +65,7 @@ pub(crate) struct CdnClient {
     /// `None` for a clip version for which the origin has issued none.
     authorizations: HashMap<Hash, Option<String>>,
     authorized_at: Instant,
-    retry_delay: Duration,
-    retry_at: Instant,
+    pub backoff: CdnBackoff,
 }
 
 impl CdnClient {
@@ -50,13 +80,12 @@ impl CdnClient {
             key_id: String::new(),
             authorizations: HashMap::new(),
             authorized_at: Instant::now(),
-            retry_delay: Duration::ZERO,
-            retry_at: Instant::now(),
+            backoff: CdnBackoff::default(),
         }))
     }
 
     pub fn is_usable(&self) -> bool {
-        Instant::now() >= self.retry_at
+        self.backoff.has_ended()
     }
 
     pub fn needs_authorizations(&self, parts: &[ObjectPart]) -> bool {
@@ -73,12 +102,13 @@ impl CdnClient {
 
     /// The next attempt asks for new authorizations, because the CDN can have refused these.
     pub fn record_failure(&mut self, started_at: Instant, error: &dyn std::error::Error) {
-        if self.retry_delay.is_zero() {
+        if self.backoff.record_failure(started_at) {
             tracing::warn!(url = %self.url, %error, "cannot fill through the CDN; using the origin");
         }
-        let min_delay = MIN_RETRY_DELAY.max(started_at.elapsed() * RETRY_DELAY_FACTOR);
-        self.retry_delay = (2 * self.retry_delay).max(min_delay).min(MAX_RETRY_DELAY);
-        self.retry_at = Instant::now() + self.retry_delay;
+        self.discard_authorizations();
+    }
+
+    pub fn discard_authorizations(&mut self) {
         self.authorizations.clear();
     }
 
@@ -98,7 +128,7 @@ impl CdnClient {
                 return None;
             }
         }
-        self.retry_delay = Duration::ZERO;
+        self.backoff.reset();
         Some(data)
     }
 

@@ -4,8 +4,11 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use http_body_util::Empty;
 use hyper::{Request, StatusCode, header};
+use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use xorcast_api::ErrorBody;
 use xorcast_coding::{VerifyingKey, digest_piece, format_hash, validate_manifest};
@@ -15,7 +18,7 @@ use xorcast_proto::{
     ChannelId, ContentId, FillGrant, Geometry, Hash, Manifest, PhoneId, PieceIndex, Signed, cbor, list_origins,
 };
 
-use crate::cdn::CdnClient;
+use crate::cdn::{CdnBackoff, CdnClient};
 use crate::fill_objects::{AUTHORIZATIONS_PATH, Authorizations, MAX_AUTHORIZED_CLIPS, ObjectPart};
 use crate::http_connection::{HttpConnection, Transport, TransportError};
 use crate::protocol::{
@@ -26,8 +29,10 @@ use crate::protocol::{
 const MAX_AUTHORIZATIONS_BYTES: usize = 64 << 10;
 /// Covers the hashes of 1,024 stripes in each segment.
 const MAX_MANIFEST_BYTES: usize = 1 << 20;
-/// A fan waits for a manifest, so the next origin is tried after this long.
-const MANIFEST_TIMEOUT: Duration = Duration::from_secs(4);
+/// A fan waits for a manifest, so the next origin is asked too after this long.
+const MANIFEST_HEDGE_DELAY: Duration = Duration::from_millis(300);
+/// An offline play leaves a silent server after this long. The shipped nginx leaves a silent origin after 8 s.
+const OFFLINE_READ_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Debug, thiserror::Error)]
 pub enum FillError {
@@ -37,6 +42,27 @@ pub enum FillError {
     Refused { address: Address, status: u16, message: String },
     #[error("the pieces from origin {address} do not match its signed hashes")]
     VerificationFailed { address: Address },
+}
+
+impl FillError {
+    /// Returns whether a repetition would be refused too.
+    pub fn is_final(&self) -> bool {
+        matches!(self, Self::Refused { status: 400..500, .. })
+    }
+
+    /// Any origin can forbid a download, but one that lacks a clip says nothing about the others.
+    fn get_precedence(&self) -> u8 {
+        match self {
+            Self::Refused { status: 404, .. } => 0,
+            Self::Transport { .. } | Self::VerificationFailed { .. } => 1,
+            Self::Refused { .. } => 2 + u8::from(self.is_final()),
+        }
+    }
+}
+
+/// Returns the error that describes a download for which the origins have failed with `errors`.
+fn select_error(errors: Vec<FillError>) -> FillError {
+    errors.into_iter().max_by_key(FillError::get_precedence).expect("a cluster has an origin")
 }
 
 /// Connects at the first download, and keeps the connection until it is dropped.
@@ -56,7 +82,7 @@ pub struct FillClient {
 impl FillClient {
     pub fn new(config: &ClusterConfig, token: &Token) -> Result<Self, ConfigError> {
         Ok(Self {
-            transport: Transport { dialer: Dialer::new(config), is_paused: Box::new(|| false) },
+            transport: Transport::new(Dialer::new(config)),
             addresses: config.origins.iter().map(|origin| origin.http_address.clone()).collect(),
             // Token IDs are random, so the origins share the fill evenly.
             origin_index: token.read_unverified_claims().map_or(0, |claims| claims.id as usize % config.origins.len()),
@@ -87,36 +113,61 @@ impl FillClient {
     }
 
     /// Makes the downloads those of an offline play, which the origins permit without a grant unless a match is live.
-    pub fn with_offline_purpose(self) -> Self {
+    /// All offline plays of a phone share `cdn_backoff`.
+    pub fn with_offline_purpose(mut self, cdn_backoff: &CdnBackoff) -> Self {
+        self.cdn.iter_mut().for_each(|cdn| cdn.backoff = cdn_backoff.clone());
+        self.transport.read_timeout = OFFLINE_READ_TIMEOUT;
         Self { is_offline_play: true, ..self }
     }
 
-    /// Returns the verified manifest of a file in the catalog, trying each origin.
+    /// The receiver changes whenever bytes of pieces arrive.
+    pub fn watch_progress(&self) -> watch::Receiver<()> {
+        self.transport.progress.subscribe()
+    }
+
+    /// Returns the verified manifest of a file in the catalog from the first origin that sends it, and stays with that.
     pub async fn download_manifest(
         &mut self,
         content: ContentId,
         clip_hash: &Hash,
     ) -> Result<Signed<Manifest>, FillError> {
-        let (path, mut failure_count) = (format!("{MANIFESTS_PATH}/{}", content.0), 0);
-        loop {
-            let address = self.addresses[self.origin_index].clone();
-            let response = timeout(MANIFEST_TIMEOUT, self.request_path(&path, None, MAX_MANIFEST_BYTES, false, |_| {}));
-            let body =
-                response.await.unwrap_or_else(|error| Err(FillError::Transport { address, cause: error.into() }));
-            let is_valid = |signed: &Signed<Manifest>| {
-                self.origin_key.verify(signed).is_ok_and(|manifest| {
-                    validate_manifest(manifest).is_ok()
-                        && (manifest.clip_hash, manifest.geometry) == (*clip_hash, self.geometry)
-                })
-            };
-            let verify_body = |body: Vec<u8>| {
-                cbor::decode_cbor(&body).ok().flatten().filter(is_valid).ok_or_else(|| self.build_verification_error())
-            };
-            match body.and_then(verify_body) {
-                Err(error) => self.prepare_retry(&mut failure_count, error)?,
-                result => return result,
+        let origin_count = self.addresses.len();
+        let mut indexes = (0..origin_count).map(|offset| (self.origin_index + offset) % origin_count);
+        let (mut attempts, mut errors) = (FuturesUnordered::new(), Vec::new());
+        let (origin_index, connection, manifest) = loop {
+            attempts.extend(indexes.next().map(|index| self.request_manifest(index, content, clip_hash)));
+            match timeout(MANIFEST_HEDGE_DELAY, attempts.next()).await {
+                Ok(Some(Ok(answer))) => break answer,
+                Ok(Some(Err(error))) => errors.push(error),
+                Ok(None) => return Err(select_error(errors)),
+                Err(_) => {}
             }
-        }
+        };
+        drop(attempts);
+        self.origin_index = origin_index;
+        self.connection = connection;
+        Ok(manifest)
+    }
+
+    async fn request_manifest(
+        &self,
+        origin_index: usize,
+        content: ContentId,
+        clip_hash: &Hash,
+    ) -> Result<(usize, HttpConnection, Signed<Manifest>), FillError> {
+        let (address, mut connection) = (&self.addresses[origin_index], self.connection.clone_closed());
+        let request = self.build_request(address, &format!("{MANIFESTS_PATH}/{}", content.0), None)?;
+        let response = connection.send_request(&self.transport, address, request, MAX_MANIFEST_BYTES, false, |_| {});
+        let body = require_success(address, response.await)?;
+        let is_valid = |signed: &Signed<Manifest>| {
+            self.origin_key.verify(signed).is_ok_and(|manifest| {
+                validate_manifest(manifest).is_ok()
+                    && (manifest.clip_hash, manifest.geometry) == (*clip_hash, self.geometry)
+            })
+        };
+        let manifest = cbor::decode_cbor(&body).ok().flatten().filter(is_valid);
+        let manifest = manifest.ok_or_else(|| FillError::VerificationFailed { address: address.clone() })?;
+        Ok((origin_index, connection, manifest))
     }
 
     /// Makes the next downloads start at the origin that schedules `channel`, where they yield to its requests.
@@ -152,10 +203,10 @@ impl FillClient {
         parts: &[FillPart<'_>],
         grant: Option<&Signed<FillGrant>>,
     ) -> Result<Bytes, FillError> {
-        let mut failure_count = 0;
+        let mut errors = Vec::new();
         loop {
             match self.request_parts(parts, grant).await {
-                Err(error) => self.prepare_retry(&mut failure_count, error)?,
+                Err(error) => self.prepare_retry(&mut errors, error)?,
                 result => return result,
             }
         }
@@ -163,6 +214,11 @@ impl FillClient {
 
     pub fn has_cdn(&self) -> bool {
         self.cdn.is_some()
+    }
+
+    /// Makes the next [`Self::download_objects`] ask an origin, even if the CDN would still serve it.
+    pub fn discard_authorizations(&mut self) {
+        self.cdn.iter_mut().for_each(CdnClient::discard_authorizations);
     }
 
     /// Returns the verified pieces of `parts` through the CDN. If that fails or lies, they come from an origin, with the
@@ -194,7 +250,7 @@ impl FillClient {
 
     async fn request_authorizations(&mut self, hashes: &[Hash]) -> Result<Authorizations, FillError> {
         let hashes = Vec::from_iter(hashes.iter().map(format_hash)).join(FILL_PART_SEPARATOR);
-        let (path, mut failure_count) = (format!("{AUTHORIZATIONS_PATH}/{hashes}"), 0);
+        let (path, mut errors) = (format!("{AUTHORIZATIONS_PATH}/{hashes}"), Vec::new());
         loop {
             let result = self.request_path(&path, None, MAX_AUTHORIZATIONS_BYTES, false, |_| {}).await;
             let build_error = |cause: serde_json::Error| FillError::Transport {
@@ -202,7 +258,7 @@ impl FillClient {
                 cause: cause.into(),
             };
             match result.and_then(|body| serde_json::from_slice(&body).map_err(build_error)) {
-                Err(error) => self.prepare_retry(&mut failure_count, error)?,
+                Err(error) => self.prepare_retry(&mut errors, error)?,
                 result => return result,
             }
         }
@@ -218,10 +274,10 @@ impl FillClient {
     ) -> Result<Vec<PieceIndex>, FillError> {
         let mut verifier = FillVerifier::new(self.geometry, parts);
         verifier.digest_pieces(data);
-        let mut failure_count = 0;
+        let mut errors = Vec::new();
         loop {
             match self.compare_digests(parts, &verifier, grant).await {
-                Err(error) => self.prepare_retry(&mut failure_count, error)?,
+                Err(error) => self.prepare_retry(&mut errors, error)?,
                 result => return result,
             }
         }
@@ -236,11 +292,11 @@ impl FillClient {
         self.connection.close();
     }
 
-    /// Selects the origin for the next attempt, or returns `error` if all have failed.
-    fn prepare_retry(&mut self, failure_count: &mut usize, error: FillError) -> Result<(), FillError> {
-        *failure_count += 1;
-        if *failure_count >= self.addresses.len() {
-            return Err(error);
+    /// Selects the origin for the next attempt, or returns one of `errors` if all have failed.
+    fn prepare_retry(&mut self, errors: &mut Vec<FillError>, error: FillError) -> Result<(), FillError> {
+        errors.push(error);
+        if errors.len() >= self.addresses.len() {
+            return Err(select_error(std::mem::take(errors)));
         }
         self.origin_index = (self.origin_index + 1) % self.addresses.len();
         self.connection.close();
@@ -304,7 +360,25 @@ impl FillClient {
         is_pausable: bool,
         inspect_prefix: impl FnMut(&[u8]),
     ) -> Result<Vec<u8>, FillError> {
-        let address = self.addresses[self.origin_index].clone();
+        let address = &self.addresses[self.origin_index];
+        let request = self.build_request(address, path, grant)?;
+        let response = self.connection.send_request(
+            &self.transport,
+            address,
+            request,
+            max_body_bytes,
+            is_pausable,
+            inspect_prefix,
+        );
+        require_success(address, response.await)
+    }
+
+    fn build_request(
+        &self,
+        address: &Address,
+        path: &str,
+        grant: Option<&Signed<FillGrant>>,
+    ) -> Result<Request<Empty<Bytes>>, FillError> {
         let mut request = Request::get(path)
             .header(header::HOST, address.to_string())
             .header(header::AUTHORIZATION, &self.authorization);
@@ -317,20 +391,25 @@ impl FillClient {
         if let Some(channel) = self.channel {
             request = request.header(CHANNEL_HEADER, channel.0);
         }
-        let Self { connection, transport, .. } = self;
-        let response = async {
-            let request = request.body(Empty::new())?;
-            connection.send_request(transport, &address, request, max_body_bytes, is_pausable, inspect_prefix).await
-        };
-        match response.await {
-            Ok((StatusCode::OK, body)) => Ok(body),
-            Ok((status, body)) => {
-                let message =
-                    serde_json::from_slice(&body).map_or_else(|_| status.to_string(), |body: ErrorBody| body.error);
-                Err(FillError::Refused { address, status: status.as_u16(), message })
-            }
-            Err(cause) => Err(FillError::Transport { address, cause }),
+        request
+            .body(Empty::new())
+            .map_err(|cause| FillError::Transport { address: address.clone(), cause: cause.into() })
+    }
+}
+
+/// Returns the body of a response with status 200.
+fn require_success(
+    address: &Address,
+    response: Result<(StatusCode, Vec<u8>), TransportError>,
+) -> Result<Vec<u8>, FillError> {
+    match response {
+        Ok((StatusCode::OK, body)) => Ok(body),
+        Ok((status, body)) => {
+            let message =
+                serde_json::from_slice(&body).map_or_else(|_| status.to_string(), |body: ErrorBody| body.error);
+            Err(FillError::Refused { address: address.clone(), status: status.as_u16(), message })
         }
+        Err(cause) => Err(FillError::Transport { address: address.clone(), cause }),
     }
 }
 
@@ -384,6 +463,20 @@ mod tests {
     use xorcast_coding::{SigningKey, digest_piece_list};
 
     use super::*;
+
+    #[test]
+    fn download_fails_for_good_if_any_origin_forbids_it_or_all_lack_the_clip() {
+        let build_error = |status| match (status, Address::new("127.0.0.1", 1)) {
+            (0, address) => FillError::Transport { address, cause: "connection refused".into() },
+            (status, address) => FillError::Refused { address, status, message: String::new() },
+        };
+        let cases = [([404, 404], true), ([403, 0], true), ([401, 503], true), ([0, 404], false), ([503, 404], false)];
+        for ([first, second], expected) in cases {
+            for statuses in [[first, second], [second, first]] {
+                assert_eq!(select_error(statuses.map(build_error).into()).is_final(), expected, "{statuses:?}");
+            }
+        }
+    }
 
     #[test]
     fn signature_binds_each_byte_and_each_piece_to_its_index_and_clip() {

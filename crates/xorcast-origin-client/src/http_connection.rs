@@ -9,6 +9,7 @@ use hyper::client::conn::http1;
 use hyper::{Request, StatusCode};
 use hyper_util::rt::TokioIo;
 use tokio::io::BufReader;
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::ClientConfig;
@@ -16,7 +17,7 @@ use tokio_rustls::rustls::pki_types::ServerName;
 use xorcast_config::Address;
 use xorcast_net::{Dialer, HANDSHAKE_TIMEOUT};
 
-/// A download fails after this long without a byte.
+/// A fill fails after this long without a byte.
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
 /// A paused download reads once after this long, so it always progresses and the server keeps its connection.
 const MAX_PAUSE: Duration = Duration::from_secs(4);
@@ -31,9 +32,17 @@ pub(crate) type TransportError = Box<dyn std::error::Error + Send + Sync>;
 pub(crate) struct Transport {
     pub dialer: Dialer,
     pub is_paused: Box<dyn Fn() -> bool + Send + Sync>,
+    /// A request fails after this long without a byte.
+    pub read_timeout: Duration,
+    /// Changes whenever bytes of pieces arrive.
+    pub progress: watch::Sender<()>,
 }
 
 impl Transport {
+    pub fn new(dialer: Dialer) -> Self {
+        Self { dialer, is_paused: Box::new(|| false), read_timeout: READ_TIMEOUT, progress: watch::Sender::default() }
+    }
+
     /// Waits until the fills have not been paused for `duration` in all, to the second.
     pub async fn sleep_unpaused(&self, duration: Duration) {
         for _ in 0..duration.as_secs() {
@@ -60,6 +69,11 @@ impl HttpConnection {
         Self { tls: Arc::new(tls).into(), sender: None }
     }
 
+    /// Returns a closed connection with the same TLS configuration.
+    pub fn clone_closed(&self) -> Self {
+        Self { tls: self.tls.clone(), sender: None }
+    }
+
     pub fn is_open(&self) -> bool {
         self.sender.is_some()
     }
@@ -80,17 +94,19 @@ impl HttpConnection {
         mut inspect_prefix: impl FnMut(&[u8]),
     ) -> Result<(StatusCode, Vec<u8>), TransportError> {
         let mut sender = timeout(HANDSHAKE_TIMEOUT, self.take_sender(transport, address)).await??;
-        let mut response = timeout(READ_TIMEOUT, sender.send_request(request)).await??;
+        let mut response = timeout(transport.read_timeout, sender.send_request(request)).await??;
         let mut body = Vec::with_capacity(max_body_bytes);
+        let has_pieces = is_pausable && response.status().is_success();
         while !hyper::body::Body::is_end_stream(response.body()) {
-            if is_pausable && response.status().is_success() {
+            if has_pieces {
                 _ = timeout(MAX_PAUSE, transport.wait_while_paused()).await;
             }
-            let Some(frame) = timeout(READ_TIMEOUT, response.frame()).await? else { break };
+            let Some(frame) = timeout(transport.read_timeout, response.frame()).await? else { break };
             body.extend_from_slice(&frame?.into_data().unwrap_or_default());
             if body.len() > max_body_bytes.max(MAX_ERROR_BODY_BYTES) {
                 return Err(format!("the response exceeds the expected {max_body_bytes} bytes").into());
             }
+            transport.progress.send_if_modified(|()| has_pieces);
             inspect_prefix(&body);
         }
         self.sender = Some(sender);
@@ -133,7 +149,7 @@ mod tests {
     async fn pause_does_not_count_against_a_timeout() {
         let started_at = Instant::now();
         let is_paused = Box::new(move || (5..65).contains(&started_at.elapsed().as_secs()));
-        let transport = Transport { dialer: Dialer::default(), is_paused };
+        let transport = Transport { is_paused, ..Transport::new(Dialer::default()) };
         transport.sleep_unpaused(Duration::from_secs(30)).await;
         assert_eq!(started_at.elapsed().as_secs(), 90);
     }

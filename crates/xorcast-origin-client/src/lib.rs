@@ -12,6 +12,7 @@ mod inspection;
 pub mod protocol;
 mod transfer;
 
+pub use cdn::CdnBackoff;
 pub use content::*;
 pub use digests::*;
 pub use error::*;

@@ -109,6 +109,7 @@ mod tests {
             forecast_weight: 1.0,
             is_embargoed: false,
             expires_at: None,
+            replaced_hashes: Vec::new(),
         };
         let is_expired = |&minute: &u64| {
             let catalog = Catalog::new(vec![clip.clone()], start + Duration::from_mins(minute), ContentId(1));

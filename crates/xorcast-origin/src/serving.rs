@@ -6,6 +6,8 @@
 use std::time::Duration;
 
 use axum::http::StatusCode;
+use xorcast_api::OriginClip;
+use xorcast_coding::format_hash;
 use xorcast_net::get_timestamp;
 use xorcast_proto::Hash;
 
@@ -21,7 +23,8 @@ const MAX_TAKEDOWN_DELAY: Duration = Duration::from_secs(15);
 pub enum DownloadPurpose {
     /// Includes embargoed clips.
     Fill,
-    /// Works during an outage of the replicas, for as long as the phone's own listing does.
+    /// Works during an outage of the replicas, for as long as the phone's own listing does. It includes replaced
+    /// versions, but those have no manifest, so no further play of them starts.
     OfflinePlay,
 }
 
@@ -38,12 +41,16 @@ pub async fn authorize_download(
             MAX_TAKEDOWN_DELAY.max(Duration::from_secs(context.latest_config.borrow().max_offline_age_s))
         }
     };
+    let is_available = |clip: &OriginClip| {
+        // With a majority, expiries follow the coordinator's clock.
+        let is_expired = !has_majority && clip.expires_at.is_some_and(|time| time <= get_timestamp());
+        !is_expired && (purpose == DownloadPurpose::Fill || !clip.is_embargoed)
+    };
     let is_served = |catalog: &Catalog| {
-        catalog.list_clips_with_hash(encoding_hash).any(|clip| {
-            // With a majority, expiries follow the coordinator's clock.
-            let is_expired = !has_majority && clip.expires_at.is_some_and(|time| time <= get_timestamp());
-            !is_expired && (purpose == DownloadPurpose::Fill || !clip.is_embargoed)
-        })
+        let hash_text = format_hash(encoding_hash);
+        let mut successors = catalog.clips.iter().filter(|clip| clip.replaced_hashes.contains(&hash_text));
+        catalog.list_clips_with_hash(encoding_hash).any(is_available)
+            || purpose == DownloadPurpose::OfflinePlay && successors.any(is_available)
     };
     let mut catalog = context.surveyor.get_catalog(max_age);
     let needs_current_catalog = match &catalog {

@@ -1,10 +1,10 @@
 //! Which origins are alive, and which clips they lack.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use xorcast_api::{OriginClip, OriginStatus};
-use xorcast_coding::hash_encoding;
-use xorcast_proto::ContentId;
+use xorcast_coding::{format_hash, hash_encoding};
+use xorcast_proto::{ContentId, Rendition};
 
 use super::VenueState;
 use super::catalog::VersionEntry;
@@ -43,6 +43,7 @@ impl VenueState {
 
     /// Lists every rendition of every current version.
     pub fn list_origin_clips(&self) -> Vec<OriginClip> {
+        let mut replaced_hashes = self.list_replaced_hashes();
         let describe_entry = |entry: &VersionEntry| OriginClip {
             clip_id: entry.clip_id.clone(),
             content: entry.version.content,
@@ -51,8 +52,24 @@ impl VenueState {
             forecast_weight: entry.forecast_weight,
             is_embargoed: self.catalog.is_embargoed(&entry.clip_id),
             expires_at: self.catalog.clips.get(&entry.clip_id).and_then(|clip| clip.availability.expires_at),
+            replaced_hashes: replaced_hashes.remove(&entry.version.content).unwrap_or_default(),
         };
         self.catalog.versions.values().filter(|entry| !entry.is_retired).map(describe_entry).collect()
+    }
+
+    /// Returns [`OriginClip::replaced_hashes`] by the content of the current original.
+    fn list_replaced_hashes(&self) -> BTreeMap<ContentId, Vec<String>> {
+        let mut hashes = BTreeMap::<_, Vec<_>>::new();
+        for VersionEntry { clip_id, version, .. } in self.catalog.versions.values().filter(|entry| entry.is_retired) {
+            if let Some(clip) = self.catalog.clips.get(clip_id)
+                && let Some(current) = clip.current
+                && version.rendition == Rendition::Original
+                && version.version > clip.taken_down_version
+            {
+                hashes.entry(current).or_default().push(format_hash(&hash_encoding(&version.manifest.payload)));
+            }
+        }
+        hashes
     }
 
     /// Returns the ID of the next file to be published.

@@ -171,3 +171,17 @@ fn replacement_keeps_title_and_poster_and_takedown_keeps_the_weight() {
     [Phase::Closed, Phase::Placement].into_iter().for_each(|phase| drop(state.apply(&Command::SetPhase(phase))));
     assert_eq!(publish_again(&mut state), (40.0, None, None));
 }
+
+/// See journal/bugs/replacement-ends-offline-play.md.
+#[test]
+fn origins_learn_the_replaced_versions_since_the_last_takedown() {
+    let mut state = VenueState::default();
+    let publish_version = |state: &mut VenueState, seed| {
+        state.apply(&Command::Publish(vec![create_publication("a", seed, None)]));
+        state.list_origin_clips().remove(0)
+    };
+    let first_hash = xorcast_coding::format_hash(&publish_version(&mut state, 1).encoding_hash);
+    assert_eq!(publish_version(&mut state, 2).replaced_hashes, [first_hash]);
+    state.apply(&Command::TakeDown { clip_ids: vec!["a".to_owned()] });
+    assert!(publish_version(&mut state, 3).replaced_hashes.is_empty());
+}

@@ -9,8 +9,8 @@ use xorcast_api::Phase;
 use xorcast_coding::format_hash;
 use xorcast_config::{Address, ClusterConfig, ServerRole};
 use xorcast_net::*;
-use xorcast_origin_client::FillClient;
 use xorcast_origin_client::fill_objects::*;
+use xorcast_origin_client::{CdnBackoff, FillClient};
 
 use crate::cluster::*;
 
@@ -177,4 +177,31 @@ async fn client_uses_the_origin_while_the_cdn_fails_or_lies_and_returns_afterwar
     let mut client = FillClient::new(&ClusterConfig { fill_ca_certificate: None, ..config }, &token).unwrap();
     assert!(download_part(&cluster, &mut client, &clip, 0, 8).await);
     assert_eq!(request_count.load(Ordering::Relaxed), 0);
+}
+
+/// See journal/bugs/offline-play-repeats-cdn-timeout.md.
+#[tokio::test]
+async fn offline_plays_share_the_backoff_after_a_cdn_has_hung() {
+    let cluster = Cluster::start(1).await;
+    let (clip, token) = (cluster.upload_clip(100_000).await, cluster.setup.issue_token(Scope::Phone(PHONE)));
+    cluster.set_catalog(&[&clip]);
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let fill_base_url = format!("https://{}/", listener.local_addr().unwrap()).parse().ok();
+    let fill_ca_certificate = Some(cluster.setup.config.trust.ca_certificate.clone());
+    let config = ClusterConfig { fill_base_url, fill_ca_certificate, ..cluster.setup.config.clone() };
+    let (backoff, connection_count) = (CdnBackoff::default(), Arc::new(AtomicUsize::new(0)));
+    let counter = connection_count.clone();
+    tokio::spawn(async move {
+        while let Ok(_connection) = listener.accept().await {
+            counter.fetch_add(1, Ordering::Relaxed);
+            tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        }
+    });
+    let mut counts = Vec::new();
+    for _ in 0..2 {
+        let mut client = FillClient::new(&config, &token).unwrap().with_offline_purpose(&backoff);
+        assert!(download_part(&cluster, &mut client, &clip, 0, 8).await);
+        counts.push(connection_count.swap(0, Ordering::Relaxed).min(1));
+    }
+    assert_eq!(counts, [1, 0]);
 }

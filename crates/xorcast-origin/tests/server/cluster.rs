@@ -62,6 +62,7 @@ impl TestClip {
             forecast_weight: 1.0,
             is_embargoed: false,
             expires_at: None,
+            replaced_hashes: Vec::new(),
         }
     }
 

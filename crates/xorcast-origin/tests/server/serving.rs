@@ -58,7 +58,7 @@ async fn origin_without_a_majority_ends_fills_within_15_s_and_offline_plays_at_t
     let clip = cluster.publish_clip(1000).await;
     let expiring_clip = cluster.publish_clip(1001).await;
     cluster.state.lock().unwrap().catalog[1].expires_at = Some(get_timestamp());
-    let mut client = cluster.create_fill_client().with_offline_purpose();
+    let mut client = cluster.create_fill_client().with_offline_purpose(&Default::default());
     // With a majority, only the coordinator's clock counts.
     client.download_pieces(&expiring_clip.hash, &[0], None).await.unwrap();
     {
@@ -85,4 +85,21 @@ async fn origin_without_a_majority_ends_fills_within_15_s_and_offline_plays_at_t
     wait_for_statuses(&cluster, &clip, [503; 5], 200).await;
     let error = client.download_pieces(&expiring_clip.hash, &[0], None).await.unwrap_err();
     assert!(error.to_string().contains("status 404"), "{error}");
+}
+
+/// See journal/bugs/replacement-ends-offline-play.md.
+#[tokio::test]
+async fn replaced_version_is_served_only_to_an_offline_play_that_has_its_manifest() {
+    let cluster = Cluster::start(1).await;
+    let clip = cluster.publish_clip(1000).await;
+    cluster.publish_clip(1001).await;
+    {
+        let catalog = &mut cluster.state.lock().unwrap().catalog;
+        catalog.remove(0);
+        catalog[0].replaced_hashes = vec![format_hash(&clip.hash)];
+    }
+    let expected = (vec![404, 404, 404, 403, 403], vec![404, 200]);
+    wait_until(async || fetch_statuses(&cluster, &clip).await == expected).await;
+    cluster.state.lock().unwrap().catalog[0].replaced_hashes.clear();
+    wait_for_statuses(&cluster, &clip, [404, 404, 404, 403, 403], 404).await;
 }

@@ -13,6 +13,7 @@ use xorcast_proto::{ContentId, Hash, PieceIndex, PieceListRange};
 
 use super::Driver;
 use super::fill_chunks::{ChunkPart, split_batch};
+use super::free_download::FreeDownload;
 use crate::cache::PieceCache;
 use crate::files::run_blocking;
 use crate::{FillError, PhoneOptions};
@@ -56,6 +57,16 @@ impl Driver {
         let credentials = self.get_credentials();
         let client = FillClient::new(&credentials.cluster, &credentials.token)?;
         Ok(client.with_dialer(self.dialer.clone()).with_pause_condition(self.build_downlink_condition()))
+    }
+
+    /// Blocks. The copies of watched clips yield to a fill, unless other phones' requests can count on them.
+    fn require_fill_space(&self, required_bytes: u64, is_live: bool) -> io::Result<()> {
+        let check_space = || self.storage.cache.require_free_space(required_bytes);
+        let lacks_space = || check_space().is_err_and(|error| error.kind() == io::ErrorKind::StorageFull);
+        if lacks_space() && !(is_live && self.status.borrow().is_sharing) {
+            self.update_delivery(|delivery, _, outputs| delivery.delete_copies_while(lacks_space, outputs));
+        }
+        check_space()
     }
 }
 
@@ -213,7 +224,8 @@ impl CacheWriter {
                         let hashes = batch.ranges.iter().map(|range| range.entry.encoding_hash);
                         let next_hashes = hashes.skip_while(|hash| *hash != chunk[0].entry.encoding_hash);
                         let objects = Vec::from_iter(chunk.iter().map(ChunkPart::as_object_part));
-                        return client.download_objects(&objects, &Vec::from_iter(next_hashes)).await;
+                        let download = FreeDownload::Fill { next_hashes: &Vec::from_iter(next_hashes) };
+                        return self.driver.download_free_parts(&mut client, &objects, download).await;
                     }
                     let Some(data) = &received_data else { return client.download_parts(&parts, grant).await };
                     if proven_digests
@@ -234,15 +246,15 @@ impl CacheWriter {
             if !progress.wrong_pieces.is_empty() {
                 continue;
             }
-            let storage = self.driver.storage.clone();
+            let (driver, is_live) = (self.driver.clone(), grant.is_some());
             // The parts before a failed write are in the index, so they count as stored.
             let (piece_count, result) = run_blocking(move || {
                 let mut piece_count = 0;
                 let mut store_parts = || -> io::Result<()> {
-                    storage.cache.require_free_space(min_free_bytes.saturating_add(data.len() as u64))?;
+                    driver.require_fill_space(min_free_bytes.saturating_add(data.len() as u64), is_live)?;
                     for part @ ChunkPart { entry, first_position, .. } in &chunk {
                         let part_data = data.split_to(part.count_pieces() * piece_bytes);
-                        storage.cache.store_pieces(role, entry, *first_position, &part_data)?;
+                        driver.storage.cache.store_pieces(role, entry, *first_position, &part_data)?;
                         piece_count += part.count_pieces();
                     }
                     Ok(())

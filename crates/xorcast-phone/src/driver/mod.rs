@@ -14,6 +14,7 @@ mod disconnection;
 mod expiry;
 mod fill;
 mod fill_chunks;
+mod free_download;
 mod offline;
 mod placement;
 mod proofs;
@@ -72,6 +73,8 @@ pub(crate) struct Driver {
     lease_renewed: Notify,
     /// The cell whose planner serves the phone.
     cell: watch::Sender<CellId>,
+    /// The phase of the latest announcement. It is `true` before the first one.
+    is_match_live: watch::Sender<bool>,
     /// Notified when the device has another network, so that every connection must be opened again.
     network_changes: watch::Sender<()>,
     /// Notified when a replica that the phone could not reach is needed, or has probably returned.
@@ -166,6 +169,7 @@ impl Driver {
             wait_limit: WaitLimit::new(tokio::runtime::Handle::current()),
             transmission_check_due: Notify::new(),
             lease_renewed: Notify::new(),
+            is_match_live: watch::Sender::new(true),
             network_changes: watch::Sender::default(),
             connection_retries: watch::Sender::default(),
             connection_demands: watch::Sender::default(),
@@ -189,12 +193,12 @@ impl Driver {
         let reserve_bytes = move |poster_bytes| quota_driver.update_quota(|quota| quota.poster_bytes = poster_bytes);
         driver.catalog.set_downlink_limit(driver.build_poster_limit());
         driver.update_quota(|quota| quota.reserve_unused_bytes(driver.catalog.count_reserved_bytes()));
-        let (phase_driver, (phase_sender, is_match_live)) = (driver.clone(), watch::channel(true));
+        let phase_driver = driver.clone();
         let set_live = move |is_live| {
-            phase_sender.send_replace(is_live);
+            phase_driver.is_match_live.send_replace(is_live);
             phase_driver.update_placement(|placement, _| placement.set_match_live(is_live));
         };
-        tasks.spawn(driver.clone().run_connection_probes(is_match_live));
+        tasks.spawn(driver.clone().run_connection_probes(driver.is_match_live.subscribe()));
         tasks.spawn(driver.catalog.clone().run_tasks(reserve_bytes, set_live));
 
         tasks.spawn(driver.clone().run_credential_writer(options.clone()));

@@ -5,25 +5,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use xorcast_coding::hash_encoding;
+use xorcast_origin_client::FillClient;
 use xorcast_origin_client::fill_objects::{ObjectPart, count_object_pieces};
 use xorcast_origin_client::protocol::{MAX_FILL_PARTS, get_max_fill_pieces};
-use xorcast_origin_client::{FillClient, FillError};
-use xorcast_phone_core::{
-    AcceptedClip, ClipAssembler, CompletedClip, DownloadError, RequestEvent, SegmentPieces, has_clip_hash,
-};
-use xorcast_proto::{Geometry, Hash, ListedClip, PieceIndex, Rendition};
+use xorcast_phone_core::{AcceptedClip, CompletedClip, DownloadError, RequestEvent, SegmentPieces, has_clip_hash};
+use xorcast_proto::{Geometry, Hash, ListedClip, PieceIndex, Rendition, SourceBytes};
 
 use super::OfflinePlay;
 use crate::catalog::describe_file;
 use crate::driver::Driver;
+use crate::driver::free_download::FreeDownload;
 use crate::files::run_blocking;
 use crate::{OfflineRefusal, RequestError};
 
-/// A download fails once no origin has sent a chunk for this long.
-const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
-const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// A download fails after this long without a byte of its pieces, or with only failed attempts at one chunk.
+pub(super) const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
+pub(super) const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Consecutive pieces that the phone needs of one object of a CDN. All phones share a segment's objects.
 struct PieceRun {
@@ -32,7 +31,7 @@ struct PieceRun {
     needed: Range<usize>,
 }
 
-fn describe_failure(error: impl ToString) -> RequestError {
+pub(super) fn describe_failure(error: impl ToString) -> RequestError {
     OfflineRefusal::Incomplete { cause: error.to_string() }.into()
 }
 
@@ -42,25 +41,26 @@ impl Driver {
         play: &OfflinePlay,
         clip: &ListedClip,
     ) -> Result<(), RequestError> {
-        let (version, mut client) = (describe_file(clip, &clip.original), self.create_offline_client()?);
-        let signed = client.download_manifest(version.content, &version.clip_hash).await.map_err(describe_failure)?;
-        let (signed, storage) = (Arc::new(signed), self.storage.clone());
+        let version = describe_file(clip, &clip.original);
+        let (mut client, signed) = self.fetch_offline_manifest(version, play.decide_by).await?;
+        let signed = Arc::new(signed);
         let (manifest, encoding_hash) = (&signed.payload, hash_encoding(&signed.payload));
-        xorcast_phone_core::Storage::verify_encoding(&*storage, version.content, &encoding_hash);
-        let own_manifest = signed.clone();
-        let assembler = run_blocking(move || ClipAssembler::new(version.content, &own_manifest.payload, storage));
+        xorcast_phone_core::Storage::verify_encoding(&*self.storage, version.content, &encoding_hash);
+        let (driver, own_manifest) = (self.clone(), signed.clone());
+        let assembler = run_blocking(move || driver.create_assembler(version.content, &own_manifest.payload));
         let mut assembler = assembler.await.map_err(DownloadError::from)?;
         let (confirmation, buffer) = (self.confirm_version(clip)?, assembler.buffer.clone());
         let accepted = AcceptedClip { clip: version, rendition: Rendition::Original, manifest: signed.clone(), buffer };
         play.publish_progress(|publisher| publisher.publish_offline_acceptance(accepted, confirmation));
 
+        let download = FreeDownload::OfflinePlay { clip_id: &clip.clip_id, version: &version };
         for segment in 0..manifest.list_segments().len() {
             let load_segment = move || assembler.load_segment(segment).map(|pieces| (assembler, pieces));
             let mut state: (_, SegmentPieces) = run_blocking(load_segment).await.map_err(DownloadError::from)?;
             let chunks = split_into_chunks(&state.0.select_source_pieces(&state.1), manifest.geometry);
             let range = manifest.get_segment_range(segment);
             for (index, runs) in chunks.iter().enumerate() {
-                let data = self.download_chunk(&mut client, &encoding_hash, runs).await?;
+                let data = self.download_chunk(&mut client, download, &encoding_hash, runs).await?;
                 let indexes =
                     Vec::from_iter(runs.iter().flat_map(|run| &run.object_pieces[run.needed.clone()]).copied());
                 let add_pieces = move || state.0.add_downloaded_pieces(&mut state.1, &indexes, &data).map(|()| state);
@@ -72,8 +72,10 @@ impl Driver {
             let event = RequestEvent::Readable { stream_bytes: range.end };
             play.publish_progress(|publisher| _ = publisher.publish_event(event));
         }
-        let completed =
-            CompletedClip { clip: version, buffer: assembler.buffer.clone(), source_bytes: assembler.source_bytes };
+        // The last piece has padding.
+        let cache = assembler.source_bytes.cache.min(version.size_bytes);
+        let source_bytes = SourceBytes { cache, origin: version.size_bytes - cache, ..SourceBytes::default() };
+        let completed = CompletedClip { clip: version, buffer: assembler.buffer.clone(), source_bytes };
         if !run_blocking(move || has_clip_hash(&*assembler.buffer, version.size_bytes, &version.clip_hash)).await {
             return Err(DownloadError::RepeatedHashMismatch { attempt_count: 1 }.into());
         }
@@ -81,14 +83,15 @@ impl Driver {
         Ok(())
     }
 
-    fn create_offline_client(self: &Arc<Self>) -> Result<FillClient, RequestError> {
-        Ok(self.create_fill_client().map_err(describe_failure)?.with_offline_purpose())
+    pub(super) fn create_offline_client(self: &Arc<Self>) -> Result<FillClient, RequestError> {
+        Ok(self.create_fill_client().map_err(describe_failure)?.with_offline_purpose(&self.offline_plays.cdn_backoff))
     }
 
     /// Repeats a failed download, unless an origin has refused it for good.
     async fn download_chunk(
         self: &Arc<Self>,
         client: &mut FillClient,
+        download: FreeDownload<'_>,
         encoding_hash: &Hash,
         runs: &[PieceRun],
     ) -> Result<Bytes, RequestError> {
@@ -97,15 +100,28 @@ impl Driver {
             object_pieces,
             needed: needed.clone(),
         }));
-        let (deadline, mut network_changes) = (Instant::now() + PROGRESS_TIMEOUT, self.network_changes.subscribe());
+        let (mut network_changes, mut first_failure_at) = (self.network_changes.subscribe(), None);
         loop {
+            let mut progress = client.watch_progress();
+            let repeat_download = async {
+                loop {
+                    let error = match self.download_free_parts(client, &parts, download).await {
+                        Err(error) if !error.is_final() => error,
+                        result => return result,
+                    };
+                    if first_failure_at.get_or_insert_with(Instant::now).elapsed() >= PROGRESS_TIMEOUT {
+                        return Err(error);
+                    }
+                    sleep(RETRY_INTERVAL).await;
+                }
+            };
+            let wait_for_stall =
+                async { while let Ok(Ok(())) = timeout(PROGRESS_TIMEOUT, progress.changed()).await {} };
             tokio::select! {
-                result = client.download_objects(&parts, &[]) => match result {
-                    Ok(data) => return Ok(data),
-                    Err(error @ FillError::Refused { status: 400..500, .. }) => return Err(describe_failure(error)),
-                    Err(error) if Instant::now() >= deadline => return Err(describe_failure(error)),
-                    Err(_) => sleep(RETRY_INTERVAL).await,
-                },
+                result = repeat_download => return result.map_err(describe_failure),
+                () = wait_for_stall => {
+                    return Err(describe_failure(format!("no origin has sent a byte for {PROGRESS_TIMEOUT:?}")));
+                }
                 Ok(()) = network_changes.changed() => *client = self.create_offline_client()?,
             }
         }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use xorcast_phone_core::{AcceptedClip, Buffer, ClipAssembler, DownloadError, Storage, has_clip_hash};
+use xorcast_phone_core::{AcceptedClip, Buffer, DownloadError, has_clip_hash};
 use xorcast_proto::{
     ContentId, Geometry, ListedClip, ListedFile, Manifest, Playback, Rendition, Segment, Signed, SourceBytes,
     count_code_pieces,
@@ -16,7 +16,7 @@ use crate::urls::VersionKey;
 impl Driver {
     /// Returns `None` unless the phone has all of `file`, and those bytes match its listed hash.
     pub(super) async fn open_held_clip(
-        &self,
+        self: &Arc<Self>,
         clip: &ListedClip,
         rendition: Rendition,
         file: &ListedFile,
@@ -28,11 +28,11 @@ impl Driver {
         let copies = self.gateway.get_registry().list_data(VersionKey { clip_hash: file.clip_hash, content: None });
         let copies = copies.into_iter().rev().filter(|(_, data)| data.is_complete());
         let copies = Vec::from_iter(copies.filter_map(|(_, data)| data.get_buffer()));
-        let (is_cached, storage) = (self.catalog.measure_cache(file).1 == 1.0, self.storage.clone());
+        let (is_cached, driver) = (self.catalog.measure_cache(file).1 == 1.0, self.clone());
         run_blocking(move || {
             let is_intact = |buffer: &Arc<dyn Buffer>| has_clip_hash(&**buffer, version.size_bytes, &version.clip_hash);
             let buffer = match copies.into_iter().find(is_intact) {
-                None if is_cached => decode_cached_clip(version.content, &manifest.payload, storage)?.filter(is_intact),
+                None if is_cached => decode_cached_clip(&driver, version.content, &manifest.payload)?.filter(is_intact),
                 copy => copy,
             };
             let source_bytes = SourceBytes { cache: version.size_bytes, ..SourceBytes::default() };
@@ -44,11 +44,11 @@ impl Driver {
 
 /// Returns the unverified clip, or `None` if damaged pieces leave too few.
 fn decode_cached_clip(
+    driver: &Driver,
     content: ContentId,
     manifest: &Manifest,
-    storage: Arc<dyn Storage>,
 ) -> Result<Option<Arc<dyn Buffer>>, DownloadError> {
-    let mut assembler = ClipAssembler::new(content, manifest, storage)?;
+    let mut assembler = driver.create_assembler(content, manifest)?;
     for segment in 0..manifest.list_segments().len() {
         let pieces = assembler.load_segment(segment)?;
         if !pieces.is_complete() {

@@ -5,16 +5,22 @@
 
 mod download;
 mod held_clip;
+mod manifest;
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
-use std::{mem, ops};
+use std::{io, mem, ops};
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
-use xorcast_proto::{ListedClip, Rendition, RequestSerial};
+use tokio::time::{Instant, timeout_at};
+use xorcast_origin_client::CdnBackoff;
+use xorcast_phone_core::ClipAssembler;
+use xorcast_proto::timing::DECISION_TIMEOUT;
+use xorcast_proto::{ContentId, ListedClip, Manifest, Rendition, RequestSerial};
 
+use self::manifest::LateManifest;
 use super::Driver;
 use super::delivery::REVOCATION;
 use super::expiry::is_offline;
@@ -33,11 +39,15 @@ pub(super) struct OfflinePlays {
     open_plays: Mutex<Vec<Weak<OfflinePlay>>>,
     unstarted_plays: Mutex<Vec<Arc<OfflinePlay>>>,
     start_due: Notify,
+    cdn_backoff: CdnBackoff,
+    late_manifest: LateManifest,
 }
 
 struct OfflinePlay {
     clip_id: String,
     allows_low_rendition: bool,
+    /// No wait for the network before the acceptance lasts beyond this time.
+    decide_by: Instant,
     /// `None` once the request has ended.
     publisher: watch::Sender<Option<RequestPublisher>>,
     received_fraction: Mutex<f64>,
@@ -83,6 +93,7 @@ impl Driver {
         let play = Arc::new(OfflinePlay {
             clip_id: clip_id.to_owned(),
             allows_low_rendition,
+            decide_by: Instant::now() + DECISION_TIMEOUT,
             publisher: watch::Sender::default(),
             received_fraction: Mutex::default(),
         });
@@ -120,7 +131,17 @@ impl Driver {
                 }
             }
         };
-        tokio::join!(start_plays, self.catalog.run_confirmations(|| self.get_max_offline_age()));
+        let reset_backoff = async {
+            let (mut network_changes, mut updates) = (self.network_changes.subscribe(), self.credentials.subscribe());
+            loop {
+                tokio::select! {
+                    _ = network_changes.changed() => {}
+                    _ = updates.changed() => {}
+                }
+                self.offline_plays.cdn_backoff.reset();
+            }
+        };
+        tokio::join!(start_plays, reset_backoff, self.catalog.run_confirmations(|| self.get_max_offline_age()));
     }
 
     async fn run_offline_play(self: Arc<Self>, play: Arc<OfflinePlay>) {
@@ -133,17 +154,33 @@ impl Driver {
     }
 
     async fn serve_offline_play(self: &Arc<Self>, play: &OfflinePlay) -> Result<(), RequestError> {
-        let clip = self.find_offline_clip(&play.clip_id).await?;
+        _ = timeout_at(play.decide_by, self.renew_confirmation(&play.clip_id)).await;
+        let (clip, _) = self.check_offline_clip(&play.clip_id)?;
         let low_rendition = clip.low_rendition.as_ref().filter(|_| play.allows_low_rendition);
+        let mut storage_error = None;
         for (rendition, file) in [(Rendition::Original, Some(&clip.original)), (Rendition::Low, low_rendition)] {
             let Some(file) = file else { continue };
-            if let Some((accepted, source_bytes)) = self.open_held_clip(&clip, rendition, file).await? {
-                let confirmation = self.confirm_version(&clip)?;
-                play.end_play(|publisher| publisher.publish_held_clip(accepted, confirmation, source_bytes));
-                return Ok(());
+            match self.open_held_clip(&clip, rendition, file).await {
+                Ok(Some((accepted, source_bytes))) => {
+                    let confirmation = self.confirm_version(&clip)?;
+                    play.end_play(|publisher| publisher.publish_held_clip(accepted, confirmation, source_bytes));
+                    return Ok(());
+                }
+                Ok(None) => {}
+                // The low rendition needs less space.
+                Err(error) => storage_error = Some(error),
             }
         }
-        Box::pin(self.download_offline_clip(play, &clip)).await
+        match storage_error {
+            Some(error) => Err(error.into()),
+            None => Box::pin(self.download_offline_clip(play, &clip)).await,
+        }
+    }
+
+    /// Blocks. Like a request, an offline play takes the space of the clips that the fan has watched.
+    fn create_assembler(&self, content: ContentId, manifest: &Manifest) -> io::Result<ClipAssembler> {
+        self.update_delivery(|delivery, _, outputs| delivery.reclaim_space(manifest.size_bytes, outputs));
+        ClipAssembler::new(content, manifest, self.storage.clone())
     }
 
     fn get_max_offline_age(&self) -> Duration {
@@ -157,8 +194,8 @@ impl Driver {
         self.catalog.find_confirmed_clip(clip_id, self.get_max_offline_age())
     }
 
-    /// First tries to renew the confirmation, for as long as an admission takes if the present one is unusable.
-    async fn find_offline_clip(&self, clip_id: &str) -> Result<ListedClip, RequestError> {
+    /// Waits beyond [`RENEWAL_TIMEOUT`] only if the present confirmation is unusable.
+    async fn renew_confirmation(&self, clip_id: &str) {
         let renewal = self.catalog.synchronize_listing();
         match self.check_offline_clip(clip_id) {
             Err(RequestError::Offline(OfflineRefusal::AgeUnknown | OfflineRefusal::TooOld { .. })) => _ = renewal.await,
@@ -171,7 +208,6 @@ impl Driver {
                 }
             }
         }
-        Ok(self.check_offline_clip(clip_id)?.0)
     }
 
     /// Repeats the checks at the acceptance, because the listing can have changed while the clip was prepared.

@@ -104,3 +104,88 @@ async fn cached_clip_plays_without_an_origin_during_a_match_until_its_pieces_are
     assert!(matches!(request.wait_for_clip().await, Err(RequestError::Stopped)));
     Ok(())
 }
+
+/// See journal/bugs/offline-play-decision-is-late.md.
+#[tokio::test]
+async fn hung_origins_delay_no_decision_and_a_late_manifest_starts_the_next_play() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let venue = VenueParameters { cell_count: 1, tolerated_cell_outages: 0, ..VenueParameters::reference(50) };
+    let mut cluster =
+        LocalCluster::start(ClusterOptions { origin_count: 2, ..ClusterOptions::new(XORCAST, venue) }).await?;
+    publish_reordered_clip(&cluster).await?;
+    let phone = start_filled_phone(&cluster, 0).await?;
+    let origins = cluster.list_nodes(ProcessKind::Origin);
+    for &origin in &origins {
+        cluster.pause_node(origin);
+        phone.play_offline_clip("0", false).wait_for_acceptance().await?;
+        cluster.recover_node(origin).await?;
+    }
+
+    origins.iter().for_each(|&origin| cluster.pause_node(origin));
+    // The limit is 3 s, and the rest allows for a loaded machine.
+    assert!(tokio::time::timeout(Duration::from_secs(4), is_incomplete(&phone)).await?);
+    // Each manifest arrives after the refusal of its play, and no origin answers during a decision.
+    for _ in 0..5 {
+        cluster.recover_nodes(ProcessKind::Origin, false).await?;
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        origins.iter().for_each(|&origin| cluster.pause_node(origin));
+        if let Ok(stream) = phone.play_offline_clip("0", false).wait_for_stream().await {
+            cluster.recover_nodes(ProcessKind::Origin, false).await?;
+            stream.wait_for_clip().await?;
+            return Ok(phone.stop().await?);
+        }
+    }
+    anyhow::bail!("no play has used a late manifest");
+}
+
+/// See journal/bugs/offline-play-keeps-watched-clips.md. It requires `unshare` from util-linux.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn offline_play_and_fill_take_the_space_of_watched_clips() -> Result<()> {
+    use tokio::io::AsyncReadExt;
+
+    /// Smaller clips stay on the heap.
+    const SIZE_BYTES: usize = 6_000_000;
+    let _permit = acquire_cluster_permit().await;
+    let (cluster, mount_point) = (start_cluster(0).await?, tempfile::tempdir()?);
+    let build_clip = |index: u8| ClipContent {
+        clip_id: index.to_string(),
+        content: vec![index; SIZE_BYTES].into(),
+        forecast_weight: 1.0,
+    };
+    cluster.operator.publish_clips((0..4).map(build_clip)).await?;
+    let script = format!(r#"mount -t tmpfs -o size={} tmpfs "$0"; cd "$0"; echo; exec cat"#, SIZE_BYTES * 77 / 10);
+    let mut holder = tokio::process::Command::new("unshare")
+        .args(["--user", "--map-root-user", "--mount", "sh", "-ec", &script])
+        .arg(mount_point.path())
+        .stdin(std::process::Stdio::piped())
+        .stdout(std::process::Stdio::piped())
+        .spawn()?;
+    holder.stdout.as_mut().context("no output")?.read_exact(&mut [0]).await?;
+    let data_directory = format!("/proc/{}/cwd", holder.id().context("no process")?).into();
+    let (options, min_free_bytes) = (cluster.build_app_options(PHONE, 100_000_000), 2 * SIZE_BYTES as u64);
+    let phone = Phone::start(xorcast_phone::PhoneOptions { data_directory, min_free_bytes, ..options }).await?;
+    phone.set_consent(true).await?;
+    phone.set_fill_allowed(true);
+    let wait_for_clips = async |clip_count: usize| {
+        let is_filled = |status: &xorcast_phone::Status| {
+            status.fill.is_complete && status.fill.stored_bytes >= (clip_count * SIZE_BYTES) as u64
+        };
+        tokio::time::timeout(TIMEOUT, phone.watch_status().wait_for(is_filled)).await.map(drop)
+    };
+    let watch_clips = async || {
+        for clip_id in ["0", "1"] {
+            phone.fetch_clip(clip_id, TIMEOUT).await?;
+        }
+        anyhow::Ok(())
+    };
+    wait_for_clips(4).await?;
+    assert!(phone.get_catalog().wait_until_synchronized(TIMEOUT).await);
+
+    watch_clips().await?;
+    assert_eq!(phone.play_offline_clip("3", false).wait_for_clip().await?.source_bytes.origin, 0);
+    watch_clips().await?;
+    cluster.operator.publish_clips([build_clip(4)]).await?;
+    wait_for_clips(5).await?;
+    Ok(phone.stop().await?)
+}
