@@ -52,7 +52,7 @@ pub async fn issue_authorizations(
     if is_offline_play(&headers) && context.access.get_phase().is_none() {
         return Err(HttpError::for_unknown_phase());
     }
-    context.surveyor.read_current_catalog().await.ok_or_else(build_unknown_catalog_error)?;
+    let catalog = context.surveyor.read_current_catalog().await.ok_or_else(build_unknown_catalog_error)?;
     if is_offline_play(&headers) {
         require_no_match(&context)?;
     } else if context.access.get_phase().ok_or_else(HttpError::for_unknown_phase)? != Phase::Placement {
@@ -60,8 +60,10 @@ pub async fn issue_authorizations(
     }
     let now_s = get_unix_seconds();
     let decide = async |hash| authorize_download(&context, get_download_purpose(&headers), &hash).await.map(|_| hash);
-    // The refused hashes share one further read of the catalog.
-    let served_hashes = join_all(encoding_hashes.into_iter().map(decide)).await.into_iter().flatten();
+    // A CDN serves no replaced version. The refused hashes share one further read of the catalog.
+    let is_current = |hash: &Hash| catalog.list_clips_with_hash(hash).next().is_some();
+    let served_hashes =
+        join_all(encoding_hashes.into_iter().filter(is_current).map(decide)).await.into_iter().flatten();
     let authorize = |hash| (format_hash(&hash), FillAuthorization::new(hash, now_s).sign(&context.signing_key));
     let authorizations = served_hashes.map(authorize).collect();
     let answer = Authorizations { key_id: format_key_id(&context.signing_key), authorizations };
