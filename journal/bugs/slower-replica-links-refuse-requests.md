@@ -8,4 +8,6 @@ The remainder of [the bug at 300 ms](slow-replica-links-refuse-requests.md), whi
 
 **Left to try.** Several batches in flight, and a lease that follows the measured round trip. openraft's lease is fixed at its start, and a longer one delays every election.
 
+Commits resume when the links have recovered, which `cluster_commits_again_after_round_trips_above_the_lease` shows. [Another option](../replica-timeouts.md) was not built either.
+
 **Test.** `slow_transfers::follower_commits_in_time_at_a_round_trip_above_the_lease` is expected to fail.
