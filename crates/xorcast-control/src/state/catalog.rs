@@ -30,6 +30,9 @@ pub(super) struct VersionEntry {
     /// The clip's weight, in both renditions.
     pub(super) forecast_weight: f64,
     pub(super) is_retired: bool,
+    /// The days that have begun since the retirement. It is `None` for 0, and below command level 2.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) retired_day_count: Option<u8>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -177,9 +180,20 @@ impl Catalog {
         self.set_file(&clip_id, version.rendition, &version.manifest, version.media_type);
     }
 
-    /// Removes the retired entries that are not in `used_contents`, and returns their slots.
-    pub(super) fn purge_versions(&mut self, used_contents: &BTreeSet<ContentId>) -> BTreeSet<Slot> {
-        let purged = self.versions.extract_if(|content, entry| entry.is_retired && !used_contents.contains(content));
+    pub(super) fn age_retired_versions(&mut self) {
+        for entry in self.versions.values_mut().filter(|entry| entry.is_retired) {
+            entry.retired_day_count = Some(entry.retired_day_count.unwrap_or(0).saturating_add(1));
+        }
+    }
+
+    /// Removes the entries that are not in `used_contents` and have been retired for `min_day_count`, and returns their
+    /// slots.
+    pub(super) fn purge_versions(&mut self, used_contents: &BTreeSet<ContentId>, min_day_count: u8) -> BTreeSet<Slot> {
+        let purged = self.versions.extract_if(|content, entry| {
+            entry.is_retired
+                && entry.retired_day_count.unwrap_or(0) >= min_day_count
+                && !used_contents.contains(content)
+        });
         let slots: BTreeSet<_> = purged.map(|(_, entry)| entry.slot).collect();
         self.free_slots.extend(&slots);
         slots
@@ -256,6 +270,7 @@ impl Catalog {
             slot: self.free_slots.pop_first().unwrap_or(self.versions.len() as Slot),
             forecast_weight: clip.forecast_weight.unwrap_or_default(),
             is_retired: false,
+            retired_day_count: None,
         };
         self.versions.insert(content, entry);
         self.revision += 1;

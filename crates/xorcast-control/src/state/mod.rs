@@ -66,6 +66,8 @@ use crate::{Command, CommandError, CommandLevel, MAX_CLIP_COUNT, OriginHealth, P
 
 /// A planner that has missed more placement reports than this rereads the records of all its phones.
 const CHANGED_PHONES_CAPACITY: usize = 4096;
+/// A paused play has no open request, so its version stays known for at least the 24 hours for which origins keep it.
+const MIN_RETIRED_DAY_COUNT: u8 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 struct OpenRequest {
@@ -320,7 +322,8 @@ impl VenueState {
                 self.channel_ledger = ChannelLedger::default();
             }
             self.staged_parts.clear_parts();
-            self.purge_versions();
+            let keeps_recent_versions = self.command_level >= CommandLevel::VERSION_0_6;
+            self.purge_versions(if keeps_recent_versions { MIN_RETIRED_DAY_COUNT } else { 0 });
         }
     }
 
@@ -355,15 +358,16 @@ impl VenueState {
 
     fn limit_retired_versions(&mut self) {
         if self.catalog.versions.values().filter(|entry| entry.is_retired).count() > MAX_CLIP_COUNT {
-            self.purge_versions();
+            self.purge_versions(0);
         }
     }
 
-    /// Removes the retired versions that are neither allocated nor requested, and their placement records.
-    fn purge_versions(&mut self) {
+    /// Removes the retired versions that are neither allocated nor requested, and their placement records. It keeps
+    /// those that have seen fewer than `min_day_count` days begin since their retirement.
+    fn purge_versions(&mut self, min_day_count: u8) {
         let allocated = self.get_allocation().clips.iter().map(|clip| clip.layout.content);
         let used_contents = allocated.chain(self.open_requests.values().map(|request| request.content)).collect();
-        self.phones.clear_slots(&self.catalog.purge_versions(&used_contents));
+        self.phones.clear_slots(&self.catalog.purge_versions(&used_contents, min_day_count));
     }
 
     /// Returns the revision of the latest [`Command::ApiWrite`].

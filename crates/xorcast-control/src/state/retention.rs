@@ -50,6 +50,9 @@ impl VenueState {
             let expired = records.iter().filter(|(_, (_, last_day))| *day - last_day > PHONE_RETENTION_DAYS);
             let phones = expired.map(|(&phone, _)| phone).collect();
             self.remove_phones(&phones);
+            if self.command_level >= CommandLevel::VERSION_0_6 {
+                self.catalog.age_retired_versions();
+            }
             // A phone that has never connected has only its tokens.
             let records = &self.retention.records;
             self.issued_tokens.retain_phones(|phone, issued_at| {

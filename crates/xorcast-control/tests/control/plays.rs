@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use xorcast_control::{Command, CommandLevel};
+use xorcast_control::{Command, CommandLevel, Phase};
 use xorcast_proto::*;
 
 use crate::cluster::{Cluster, create_retired_key, create_signing_key};
@@ -123,5 +123,36 @@ fn play_of_a_killed_or_silent_app_is_not_open_after_a_minute() {
         assert_eq!(cluster.state.count_open_requests(), 1);
         cluster.advance_ms(40_000);
         assert_eq!(cluster.state.count_open_requests(), 0, "is_killed is {is_killed}");
+    }
+}
+
+/// journal/bugs/placement-ends-paused-play.md
+#[test]
+fn replaced_version_of_a_paused_play_outlasts_the_match_by_a_whole_day() {
+    let mut cluster = Cluster::start();
+    cluster.state.apply(&Command::RaiseCommandLevel(CommandLevel::VERSION_0_6));
+    cluster.state.apply(&Command::RecordAttendance { now: cluster.now, phones: vec![(PhoneId(1), (1, None))] });
+    // Only the test begins days.
+    cluster.nodes.iter_mut().for_each(|node| node.replica.set_clock_lead(None));
+    publish_version(&mut cluster, 100);
+    let first = request_play(&mut cluster, 1, PlayRequest::default()).unwrap();
+    publish_version(&mut cluster, 101);
+    let resumed = ResumedPlay {
+        content: first.content,
+        encoding_hash: first.encoding_hash,
+        deficits: PerSegment::new(),
+        acceptance: None,
+    };
+    let play = PlayRequest { position: Duration::from_secs(30), resumed: Some(resumed) };
+    for (day, expected) in (1..).zip([Ok(first.content), Ok(first.content), Err(RefusalReason::UnknownClip)]) {
+        cluster.send_to_planner(0, PhoneMessage::Close { serial: RequestSerial(day) });
+        cluster.advance_ms(5000);
+        for phase in [Phase::Live, Phase::Placement] {
+            cluster.state.apply(&Command::SetPhase(phase));
+        }
+        let result = request_play(&mut cluster, day + 1, play.clone());
+        assert_eq!(result.map(|acceptance| acceptance.content), expected, "day {day}");
+
+        cluster.state.apply(&Command::BeginDay { now: cluster.now + Duration::from_hours(25 * day) });
     }
 }
