@@ -179,12 +179,14 @@ impl App {
     fn record_request(&self, clip_id: &str, kind: RequestKind, allows_low_rendition: bool) -> usize {
         let (events, controls, bodies) = Default::default();
         let (phone, clip_id, sent_s) = (self.phone, clip_id.into(), get_time());
+        let channel = self.state.borrow().channel;
         let requests = &mut self.venue.lock_record().requests;
         requests.push(Request {
             phone,
             clip_id,
             kind,
             allows_low_rendition,
+            channel,
             sent_s,
             events,
             controls,

@@ -50,10 +50,7 @@ impl Fan {
         let mut conditions =
             LinkConditions { mbit_s: Some(link_mbit_s), delay_s: round_trip_s / 2.0, ..LinkConditions::default() };
         let cell = app.phone as usize % CELL_COUNT;
-        venue
-            .lock_record()
-            .phones
-            .insert(app.phone, Phone { cell, link_mbit_s, round_trip_s, has_channel: venue.options.has_channels });
+        venue.lock_record().phones.insert(app.phone, Phone { cell, link_mbit_s, round_trip_s });
         let is_mostly_suspended = self.random.f64() < SUSPENDED_SHARE;
         let end_s = venue.lock_record().load.end_s;
         self.save_image().await?;

@@ -15,6 +15,8 @@ pub const NEVER: f64 = f64::MAX;
 /// The value of a key whose clip, token or phone record does not exist.
 pub const ABSENT: &str = "absent";
 pub const PRESENT: &str = "present";
+/// A timer that is this late counts as a stall of the machine.
+pub const MIN_MACHINE_STALL_S: f64 = 0.1;
 
 pub fn get_time() -> f64 {
     SystemTime::UNIX_EPOCH.elapsed().expect("the clock is after 1970").as_secs_f64()
@@ -54,6 +56,9 @@ pub struct Record {
     pub load: Interval,
     pub origin_mbit_s: f64,
     pub bus_mbit_s: f64,
+    /// The goodput of each Wi-Fi channel.
+    #[serde(default)]
+    pub channel_mbit_s: f64,
     pub max_offline_age_s: Option<f64>,
     pub phones: BTreeMap<PhoneId, Phone>,
     pub files: Vec<File>,
@@ -94,8 +99,6 @@ pub struct Phone {
     pub cell: usize,
     pub link_mbit_s: f64,
     pub round_trip_s: f64,
-    #[serde(default)]
-    pub has_channel: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -284,6 +287,9 @@ pub struct Request {
     pub clip_id: String,
     pub kind: RequestKind,
     pub allows_low_rendition: bool,
+    /// A phone does not roam while it has a request.
+    #[serde(default)]
+    pub channel: Option<usize>,
     pub sent_s: f64,
     pub events: Vec<(f64, Event)>,
     pub controls: Vec<(f64, Control)>,

@@ -14,15 +14,13 @@ use crate::fan::Fan;
 use crate::faults::FaultInjector;
 use crate::node::Node;
 use crate::options::Options;
-use crate::record::{Interval, Key, Record, get_time, sleep_seconds};
+use crate::record::{Interval, Key, MIN_MACHINE_STALL_S, Record, get_time, sleep_seconds};
 use crate::staff::Staff;
 use crate::venue::{COMMAND_LOG, EGRESS_LOG, FRAME_LOG, ORDER_LOG, Venue};
 
 const FILL_TIMEOUT: Duration = Duration::from_secs(300);
 /// Bounds a run beyond its load.
 const RUN_TIMEOUT: Duration = Duration::from_secs(1200);
-/// A timer that is this late counts as a stall of the machine.
-const MIN_STALL_S: f64 = 0.1;
 /// Ending the match waits about 40 s for the requests of killed phones. A shorter run raises the origins' cap to
 /// `FINAL_ORIGIN_MBIT_S` instead, so that it can read all clips.
 const MIN_DURATION_FOR_MATCH_END_S: u32 = 60;
@@ -97,7 +95,7 @@ async fn monitor_machine(venue: &Venue) {
     loop {
         let due_s = get_time() + PERIOD_S;
         sleep_seconds(PERIOD_S).await;
-        if get_time() - due_s > MIN_STALL_S {
+        if get_time() - due_s > MIN_MACHINE_STALL_S {
             venue.lock_record().machine_stalls.push(Interval::end_now(due_s));
         }
         venue.record_exits();

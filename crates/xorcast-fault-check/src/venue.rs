@@ -102,6 +102,7 @@ impl Venue {
         settings.insert("forecast_request_share".into(), 5.0.into());
         if self.options.has_channels {
             settings.insert("channel_mbit_s".into(), (CHANNEL_MBIT_S * factor).into());
+            self.lock_record().channel_mbit_s = CHANNEL_MBIT_S * factor;
             self.network.start_channels(self.count_channels(), CHANNEL_MBIT_S * factor / CHANNEL_GOODPUT_SHARE);
         }
         std::fs::write(self.staff_directory.join("cluster.toml"), config.to_string())?;

@@ -1,20 +1,22 @@
 //! Promise 2, for requests and plays, and the time limit of a decision.
 
 use super::envelope::{has_machine_stall, has_phone_fault, is_within_envelope};
+use super::lost_radio::is_excused_by_lost_radio;
 use super::{Acceptance, Rule, Violations, find_acceptance, find_end};
-use crate::record::{Control, Event, Interval, NEVER, Record, Request, RequestKind};
+use crate::record::{Control, Event, Interval, MIN_MACHINE_STALL_S, NEVER, Record, Request, RequestKind};
 
-const DEADLINE_S: f64 = 20.0;
-/// The manual's 3 s, and the time to pass the answer to this program.
-const DECISION_TIMEOUT_S: f64 = 3.1;
+pub const DEADLINE_S: f64 = 20.0;
+/// The manual's 2.8 s, and the longest delay of a process that does not count as a stall of the machine.
+const DECISION_TIMEOUT_S: f64 = 2.8 + MIN_MACHINE_STALL_S;
 
 /// Returns the number of accepted requests whose first deadline was within the fault envelope.
 pub fn count_checked_deadlines(record: &Record) -> usize {
     let is_checked = |request: &&Request| {
         let end_s = find_end(request).map_or(NEVER, |(time_s, _)| *time_s).min(request.sent_s + DEADLINE_S);
         let interval = Interval::new(request.sent_s, end_s);
-        find_acceptance(request)
-            .is_some_and(|acceptance| is_within_envelope(record, request.phone, acceptance.size_bytes, interval))
+        find_acceptance(request).is_some()
+            && is_within_envelope(record, request.phone, interval)
+            && !is_excused_by_lost_radio(record, request, request.sent_s + DEADLINE_S)
     };
     record.requests.iter().filter(|request| request.kind != RequestKind::OfflinePlay).filter(is_checked).count()
 }
@@ -42,7 +44,8 @@ pub fn check_deadlines(record: &Record, violations: &mut Violations) {
             }
         };
         if let Some((due_s, arrival_s)) = miss
-            && is_within_envelope(record, request.phone, acceptance.size_bytes, Interval::new(request.sent_s, due_s))
+            && is_within_envelope(record, request.phone, Interval::new(request.sent_s, due_s))
+            && !is_excused_by_lost_radio(record, request, due_s)
         {
             let cause = format!(
                 "was {:.2} s late; {:?}, {:?}",

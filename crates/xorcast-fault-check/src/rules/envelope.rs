@@ -4,11 +4,9 @@ use crate::record::{ABSENT, Fault, FaultKind, Interval, Key, PhoneId, Record, Ta
 
 /// The envelope's time between the faults of two servers. A fault's effects count as over after it.
 const FAULT_GAP_S: f64 = 9.0;
-const TOLERATED_STALL_S: f64 = 1.5;
+pub const TOLERATED_STALL_S: f64 = 1.5;
 /// A deadline applies while the stalls of the whole machine take no more than this in total.
 const MAX_MACHINE_STALL_S: f64 = 0.5;
-/// After the loss of its radio, a phone is covered if it shares no channel, and its link carries the clip in this time.
-const LINK_ONLY_TRANSFER_S: f64 = 8.0;
 
 /// Returns the servers' faults that are active in `interval`, or have ended less than `FAULT_GAP_S` before it.
 fn list_server_faults(record: &Record, interval: Interval) -> Vec<&Fault> {
@@ -41,8 +39,8 @@ pub fn has_phone_fault(record: &Record, phone: PhoneId, interval: Interval) -> b
             .any(|opt_out| opt_out.phone == phone && !opt_out.is_explicit && opt_out.interval.overlaps(interval))
 }
 
-/// Returns whether promise 2 covers a transfer of `size_bytes` to `phone` during `interval`.
-pub fn is_within_envelope(record: &Record, phone: PhoneId, size_bytes: u64, interval: Interval) -> bool {
+/// Returns whether the faults during `interval` are those that promise 2 tolerates for `phone`.
+pub fn is_within_envelope(record: &Record, phone: PhoneId, interval: Interval) -> bool {
     let (radio_faults, server_faults): (Vec<_>, Vec<_>) =
         list_server_faults(record, interval).into_iter().partition(|fault| matches!(fault.target, Target::Radio(_)));
     let are_apart = |faults: &[&Fault]| {
@@ -52,9 +50,6 @@ pub fn is_within_envelope(record: &Record, phone: PhoneId, size_bytes: u64, inte
         })
     };
     let is_tolerated = |fault: &&Fault| fault.target != Target::Cluster && fault.kind != FaultKind::Slowdown;
-    let Some(profile) = record.phones.get(&phone) else { return false };
-    let lacks_path = radio_faults.iter().any(|fault| fault.target == Target::Radio(profile.cell))
-        && (profile.has_channel || profile.link_mbit_s * LINK_ONLY_TRANSFER_S < size_bytes as f64 * 8e-6);
     let get_stall_s = |fault: &Fault| match fault.kind {
         FaultKind::Pause => fault.interval.get_duration(),
         FaultKind::DamagedDisk | FaultKind::WrongPayloads => 0.0,
@@ -63,7 +58,8 @@ pub fn is_within_envelope(record: &Record, phone: PhoneId, size_bytes: u64, inte
     let is_revoked = record.writes.iter().any(|write| {
         write.key == Key::PhoneToken(phone) && write.value == ABSENT && write.interval.start_s < interval.end_s
     });
-    server_faults.iter().all(is_tolerated)
+    record.phones.contains_key(&phone)
+        && server_faults.iter().all(is_tolerated)
         && are_apart(&server_faults)
         && are_apart(&radio_faults)
         && list_phone_faults(record, phone, interval).map(get_stall_s).sum::<f64>() <= TOLERATED_STALL_S
@@ -74,5 +70,5 @@ pub fn is_within_envelope(record: &Record, phone: PhoneId, size_bytes: u64, inte
             .map(|stall| stall.get_duration())
             .sum::<f64>()
             <= MAX_MACHINE_STALL_S
-        && !(lacks_path || is_revoked)
+        && !is_revoked
 }

@@ -5,6 +5,7 @@ mod content;
 mod deadlines;
 mod envelope;
 mod lifecycle;
+mod lost_radio;
 mod placement;
 mod rates;
 mod registers;

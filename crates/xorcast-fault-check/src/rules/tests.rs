@@ -43,7 +43,7 @@ fn build_record() -> Record {
     let (file, mut record) = (build_file(1), Record { origin_mbit_s: 8.0, bus_mbit_s: 8.0, ..Record::default() });
     add_write(&mut record, Key::Clip(CLIP_ID.into()), &file.original_hash, 0.0, Outcome::Confirmed);
     add_write(&mut record, Key::Phase, "live", 0.0, Outcome::Confirmed);
-    record.phones.insert(0, Phone { cell: 0, link_mbit_s: 1.0, round_trip_s: 0.1, has_channel: false });
+    record.phones.insert(0, Phone { cell: 0, link_mbit_s: 1.0, round_trip_s: 0.1 });
     record.versions.push(Version {
         clip_id: CLIP_ID.into(),
         version: 1,
@@ -56,6 +56,7 @@ fn build_record() -> Record {
         clip_id: CLIP_ID.into(),
         kind: RequestKind::Download,
         allows_low_rendition: false,
+        channel: None,
         sent_s: 100.0,
         events: vec![
             (
@@ -362,8 +363,50 @@ fn each_byte_of_a_play_has_its_own_deadline() {
 }
 
 #[test]
-fn decision_must_come_within_three_seconds() {
-    assert_change(|record| record.requests[0].events[0].0 = 103.2, &[SlowDecision]);
+fn decision_must_come_within_its_timeout() {
+    assert_change(|record| record.requests[0].events[0].0 = 102.85, &[]);
+    assert_change(|record| record.requests[0].events[0].0 = 102.95, &[SlowDecision]);
+}
+
+/// Returns a record whose request is late, and whose link carries 2,000 of its 3,000 bytes after a fault at 102.4 s.
+fn build_late_record(fault_start_s: f64, fault_end_s: f64) -> Record {
+    let mut record = build_record();
+    record.requests[0].events[1].0 = 125.0;
+    record.phones.insert(0, Phone { cell: 0, link_mbit_s: 0.001, round_trip_s: 0.1 });
+    add_fault(&mut record, Target::Radio(0), FaultKind::Kill, fault_start_s, fault_end_s);
+    record
+}
+
+#[test]
+fn lost_radio_excuses_a_slow_link_only_after_the_acceptance_and_for_what_was_missing() {
+    assert_rules(&build_late_record(102.4, 112.0), &[]);
+    for (start_s, end_s) in [(99.9, 112.0), (92.0, 95.0), (102.4, 103.8), (120.5, 124.0)] {
+        assert_rules(&build_late_record(start_s, end_s), &[LateRequest]);
+    }
+    for (time_s, end_offset, expected) in [(102.0, 990, &[][..]), (102.0, 1010, &[LateRequest]), (103.0, 1010, &[])] {
+        let (mut record, range) = (build_late_record(102.4, 112.0), 0..end_offset);
+        record.requests[0].events.insert(1, (time_s, Event::Readable { ranges: vec![range] }));
+        assert_rules(&record, expected);
+    }
+    let mut record = build_late_record(102.4, 112.0);
+    let Event::Completed { sources, .. } = &mut record.requests[0].events[1].1 else {
+        panic!("the second event is the completion")
+    };
+    *sources = Some([("cache".into(), 1010)].into());
+    assert_rules(&record, &[LateRequest]);
+}
+
+#[test]
+fn lost_radio_excuses_a_phone_on_a_channel_only_if_that_cannot_carry_what_its_phones_lack() {
+    for (other_channel, expected) in [(0, &[][..]), (1, &[LateRequest])] {
+        let mut record = Record { channel_mbit_s: 0.002, ..build_late_record(102.4, 112.0) };
+        record.phones = [0, 1].map(|phone| (phone, Phone { cell: 0, link_mbit_s: 1.0, round_trip_s: 0.1 })).into();
+        record.requests[0].channel = Some(0);
+        let mut other = Request { phone: 1, channel: Some(other_channel), ..record.requests[0].clone() };
+        other.events[1].0 = 115.0;
+        record.requests.push(other);
+        assert_rules(&record, expected);
+    }
 }
 
 #[test]
