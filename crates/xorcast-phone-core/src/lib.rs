@@ -39,6 +39,6 @@ pub use decode_rate::measure_decode_rate;
 pub use interface::*;
 pub use job::{Job, JobResult, JobWorkspace};
 pub use liveness::{ConnectionLiveness, LivenessAction};
-pub use phone::{LONG_PAUSE, OverdueSymbols, Phone};
+pub use phone::{LONG_PAUSE, Phone, SegmentRemainder};
 pub use router::{RoutedMessage, SessionMessage, route_message};
 pub use storage::*;

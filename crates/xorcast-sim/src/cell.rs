@@ -57,6 +57,7 @@ impl<'a> Cell<'a> {
             outbox: Vec::new(),
             timers: BinaryHeap::new(),
             radio_commands: Vec::new(),
+            withheld_radio_events: None,
             phone_outputs: Vec::new(),
             control_outputs: Vec::new(),
             workspace: JobWorkspace::default(),
@@ -206,10 +207,26 @@ impl<'a> Cell<'a> {
             Message::Bus(_, EventKind::BusLoss { loss, .. }) => self.bus.set_loss(loss),
             Message::Bus(_, EventKind::BusRate { mbit_s, .. }) => {
                 self.bus_mbit_s = mbit_s;
-                self.bus.set_rate(now, mbit_s);
+                self.update_bus_rate(now);
+            }
+            Message::Bus(_, EventKind::BusPause { .. }) => {
+                self.runtime.withheld_radio_events.get_or_insert_default();
+                self.update_bus_rate(now);
+            }
+            Message::Bus(_, EventKind::BusResume { .. }) => {
+                for (phone, event) in self.runtime.withheld_radio_events.take().unwrap_or_default() {
+                    if let Some(node) = self.phones.get_mut(&phone) {
+                        node.handle_radio_event(now, event, &mut self.runtime);
+                    }
+                }
+                self.update_bus_rate(now);
             }
             _ => unreachable!("the venue routes no other message to a cell"),
         }
+    }
+
+    fn update_bus_rate(&mut self, now: Timestamp) {
+        self.bus.set_rate(now, if self.runtime.withheld_radio_events.is_some() { 0.0 } else { self.bus_mbit_s });
     }
 
     fn send_controller_outputs(&mut self, now: Timestamp, replica: ReplicaIndex) {
@@ -276,7 +293,11 @@ struct Receivers<'a, 'b> {
 
 impl BusSink for Receivers<'_, '_> {
     fn deliver_event(&mut self, time: Timestamp, receiver: PhoneId, event: RadioEvent<'_>) {
-        if let Some(node) = self.phones.get_mut(&receiver) {
+        if let (Some(events), RadioEvent::Confirmation { id, outcome }) =
+            (&mut self.runtime.withheld_radio_events, event)
+        {
+            events.push((receiver, RadioEvent::Confirmation { id, outcome }));
+        } else if let Some(node) = self.phones.get_mut(&receiver) {
             node.handle_radio_event(time, event, self.runtime);
         }
     }

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use xorcast_coding::{format_hash, hash_bytes};
-use xorcast_phone_core::{Buffer, ClipVersion, CompletedClip};
+use xorcast_phone_core::{Buffer, ClipVersion, CompletedClip, SegmentRemainder};
 use xorcast_proto::{RequestSerial, SourceBytes, Timestamp};
-use xorcast_workload::{OriginProgressRecord, OverdueRecord, RequestRecord, SeekLog};
+use xorcast_workload::{RemainderRecord, RequestRecord, SeekLog};
 
 use crate::context::{Context, to_seconds};
 
@@ -20,11 +20,7 @@ pub(crate) struct ClientRequest {
     pub progress: Vec<(f64, u64)>,
     pub seeks: SeekLog,
     /// Their `request_index` is not known yet.
-    pub overdue_records: Vec<OverdueRecord>,
-    /// The deadline of the last of those.
-    pub(crate) missed_deadline: Timestamp,
-    /// Their `request_index` is not known yet.
-    pub origin_progress: Vec<OriginProgressRecord>,
+    pub remainders: Vec<RemainderRecord>,
     /// Index into the workload's clips.
     pub(crate) clip: usize,
     pub(crate) is_play: bool,
@@ -65,6 +61,20 @@ impl ClientRequest {
         self.seek_parts.extend((end > offset).then_some((offset, bytes)));
         let end_share = to_nominal_bytes(context, end) as f64 / size_bytes as f64;
         self.seeks.record_progress(to_seconds(now), end_share, context.workload.clips[self.clip].duration_s);
+    }
+
+    /// A request has one deadline, so its `segments` get one row. A complete segment of a play gets none.
+    pub(crate) fn record_remainders(&mut self, context: &Context, now: Timestamp, mut segments: Vec<SegmentRemainder>) {
+        segments.retain(|segment| segment.symbol_count > 0);
+        for parts in segments.chunk_by(|_, _| !self.is_play) {
+            let symbol_count: u64 = parts.iter().map(|part| part.symbol_count).sum();
+            self.remainders.push(RemainderRecord {
+                request_index: 0,
+                time_s: to_seconds(now),
+                offset_bytes: if self.is_play { to_nominal_bytes(context, parts[0].offset_bytes) } else { 0 },
+                missing_bytes: symbol_count * u64::from(context.parameters.geometry.symbol_bytes),
+            });
+        }
     }
 
     /// Returns the playback time of the last seek.

@@ -35,6 +35,8 @@ pub(crate) struct Context<'a> {
     link_delays: FxHashMap<PhoneId, Duration>,
     /// The least of all these delays.
     pub min_delay: Duration,
+    /// Whether the workload has channels, or any phone has `link_mbit_s`. Otherwise no connection's window can fill.
+    pub has_limited_downlinks: bool,
     pub coordinator_key: SigningKey,
     pub coordinator_public_key: VerifyingKey,
     pub origin_public_key: Arc<VerifyingKey>,
@@ -61,6 +63,8 @@ impl<'a> Context<'a> {
             network_delay,
             min_delay: link_delays.values().copied().fold(network_delay, Duration::min),
             link_delays,
+            has_limited_downlinks: workload.has_channels()
+                || workload.phones.iter().any(|phone| phone.link_mbit_s.is_some()),
             coordinator_public_key: coordinator_key.verifying_key(),
             coordinator_key,
             origin_public_key: Arc::new(origin_key.verifying_key()),

@@ -150,6 +150,14 @@ impl<K: Copy + PartialEq, M> Downlinks<K, M> {
         self.update_medium(now, MediumId::Channel(channel), |flows| flows.extend(moved_flows));
     }
 
+    pub fn set_link_rate(&mut self, now: Timestamp, phone: usize, bytes_per_second: f64) {
+        self.routes[phone].link_bytes_per_second = bytes_per_second;
+        self.update_medium(now, self.get_medium_id(phone), |flows| {
+            let own_flows = flows.iter_mut().filter(|flow| flow.phone == phone);
+            own_flows.for_each(|flow| flow.link_bytes_per_second = bytes_per_second);
+        });
+    }
+
     /// Sets the rate of `channel`, or of all channels if it is `None`.
     pub fn set_channel_rate(&mut self, now: Timestamp, channel: Option<ChannelId>, bytes_per_second: f64) {
         match channel {

@@ -62,8 +62,8 @@ pub fn simulate_schedule(options: &GeneratorOptions) -> Result<Report, Simulatio
 }
 
 /// A schedule beyond the envelope may make requests late, and delay a publication until 10 s after a majority returns.
-/// In any schedule, a request may be late if it lost its radio on a link that could not carry the remainder, or
-/// if roaming or other traffic has left its channel more accepted bytes than it can carry.
+/// In any schedule, a request may be late if promise 2 excludes it: a fault after its acceptance has left its link or
+/// its channel too slow for what it then lacked. The loss of sharers is no such fault.
 pub fn has_schedule_failed(report: &Report, is_inside_envelope: bool) -> bool {
     let is_permitted = |rule| match rule {
         "late" | "late_play" => !is_inside_envelope || report.are_late_requests_on_slow_links(),

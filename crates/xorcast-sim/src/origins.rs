@@ -58,8 +58,6 @@ pub(crate) struct Origins<'a> {
     next_report_at: Timestamp,
     open_fills: BTreeMap<(u8, ConnectionId), OpenFill>,
     downlinks: Downlinks<(u8, ConnectionId), Transmission>,
-    /// Whether the workload has channels, or any phone has `link_mbit_s`. Otherwise no connection's window can fill.
-    has_flow_control: bool,
     /// The bytes that have left their link, and that their origin has yet to learn of.
     flushes: VecDeque<((u8, ConnectionId), u64)>,
 }
@@ -85,8 +83,6 @@ impl<'a> Origins<'a> {
             next_report_at: now,
             open_fills: BTreeMap::new(),
             downlinks: Downlinks::new(routes, to_bytes_per_second(scenario.channel_mbit_s)),
-            has_flow_control: workload.has_channels()
-                || workload.phones.iter().any(|phone| phone.link_mbit_s.is_some()),
             flushes: VecDeque::new(),
         };
         origins.start_processes(now);
@@ -105,7 +101,7 @@ impl<'a> Origins<'a> {
                 workload.scenario.origin_count,
                 workload.scenario.coordinator_count,
             );
-            config.connection_window_bytes = self.has_flow_control.then_some(CONNECTION_WINDOW_BYTES);
+            config.connection_window_bytes = self.context.has_limited_downlinks.then_some(CONNECTION_WINDOW_BYTES);
             process.get_or_insert_with(|| Origin::new(now, config, source.clone()));
         }
     }
@@ -119,6 +115,10 @@ impl<'a> Origins<'a> {
     /// Moves the phone with index `phone` to `channel`.
     pub fn set_channel(&mut self, now: Timestamp, phone: usize, channel: ChannelId) {
         self.downlinks.set_channel(now, phone, channel);
+    }
+
+    pub fn set_link_rate(&mut self, now: Timestamp, phone: usize, mbit_s: f64) {
+        self.downlinks.set_link_rate(now, phone, to_bytes_per_second(mbit_s));
     }
 
     /// Sets the goodput of `channel`, or of all channels if it is `None`.
@@ -318,7 +318,7 @@ impl<'a> Origins<'a> {
     }
 
     fn finish_transmission(&mut self, now: Timestamp, key: (u8, ConnectionId), transmission: Transmission) {
-        if self.has_flow_control && transmission.byte_count > 0 {
+        if self.context.has_limited_downlinks && transmission.byte_count > 0 {
             self.flushes.push_back((key, transmission.byte_count));
         }
         let Some((earliest, input)) = transmission.input else { return };

@@ -5,7 +5,7 @@ use std::collections::BinaryHeap;
 
 use xorcast_phone_core::JobWorkspace;
 use xorcast_proto::{CellId, PhoneId, ReplicaIndex, Timestamp};
-use xorcast_radio::RadioCommand;
+use xorcast_radio::{RadioCommand, RadioEvent};
 use xorcast_workload::{FrameRecord, OrderRecord, TrafficRecord};
 
 use crate::context::Context;
@@ -23,6 +23,8 @@ pub(crate) struct Runtime<'a> {
     pub timers: BinaryHeap<Reverse<(Timestamp, PhoneId)>>,
     /// Buffered, because the bus is borrowed while it delivers frames.
     pub radio_commands: Vec<(PhoneId, RadioCommand)>,
+    /// Present exactly while the radio is paused. It has what the radio will tell the phones afterwards.
+    pub withheld_radio_events: Option<Vec<(PhoneId, RadioEvent<'static>)>>,
     pub phone_outputs: Vec<xorcast_phone_core::Output>,
     pub control_outputs: Vec<xorcast_control::Output>,
     pub workspace: JobWorkspace,

@@ -11,9 +11,9 @@ use xorcast_coding::format_hash;
 use xorcast_control::{CellForecast, ClipDetails, Command, LowRendition, Phase, Publication, Response};
 use xorcast_proto::{CellId, ContentId, PhoneId, Timestamp};
 use xorcast_workload::{
-    EventKind, FrameRecord, OrderRecord, OriginProgressRecord, OriginRecord, OverdueRecord, PlacementAckRecord,
-    PlacementStateRecord, PlaybackRecord, RecordWriter, Report, SenderRecord, TrafficRecord, VersionRecord,
-    WorkloadError, write_records, write_report,
+    EventKind, FrameRecord, OrderRecord, OriginRecord, PlacementAckRecord, PlacementStateRecord, PlaybackRecord,
+    RecordWriter, RemainderRecord, Report, SenderRecord, TrafficRecord, VersionRecord, WorkloadError, write_records,
+    write_report,
 };
 
 use crate::SimulationError;
@@ -217,11 +217,19 @@ impl<'a> Venue<'a> {
             let time = to_timestamp(event.time_s);
             match (event.kind, event.kind.get_phone()) {
                 (EventKind::Republish { .. }, _) => {}
-                (EventKind::BusLoss { cell, .. } | EventKind::BusRate { cell, .. }, _) => {
+                (
+                    EventKind::BusLoss { cell, .. }
+                    | EventKind::BusRate { cell, .. }
+                    | EventKind::BusPause { cell }
+                    | EventKind::BusResume { cell },
+                    _,
+                ) => {
                     let cells = cell.map_or(0..workload.scenario.cell_count, |cell| cell.0..cell.0 + 1);
                     cells.for_each(|cell| self.route_message(time, Message::Bus(CellId(cell), event.kind)));
                 }
-                (EventKind::Move { channel: None, .. }, _) | (_, None) => self.deferred_events.push(event.kind),
+                (EventKind::Move { channel: None, .. } | EventKind::LinkRate { .. }, _) | (_, None) => {
+                    self.deferred_events.push(event.kind)
+                }
                 (kind, Some(phone)) => {
                     // The app learns of its new channel, and the network changes at the end of the window.
                     self.deferred_events.extend(matches!(kind, EventKind::Move { .. }).then_some(kind));
@@ -258,6 +266,7 @@ impl<'a> Venue<'a> {
                     self.phone_cells.insert(phone, cell);
                 }
             }
+            EventKind::LinkRate { phone, mbit_s } => self.origins.set_link_rate(self.now, phone, mbit_s),
             EventKind::ChannelRate { channel, mbit_s } => self.origins.set_channel_rate(self.now, channel, mbit_s),
             EventKind::OriginCrash { origin } => self.origins.crash_process(self.now, origin),
             EventKind::OriginRecover => self.origins.start_processes(self.now),
@@ -324,14 +333,10 @@ impl<'a> Venue<'a> {
         let requests = self.finished_requests.iter().enumerate();
         let seeks = requests.flat_map(|(index, request)| request.seeks.list_records(index, &request.record));
         write_records(directory, &workload.phone_labels, &Vec::from_iter(seeks))?;
-        let overdue = self.finished_requests.iter().enumerate().flat_map(|(request_index, request)| {
-            request.overdue_records.iter().map(move |record| OverdueRecord { request_index, ..*record })
+        let remainders = self.finished_requests.iter().enumerate().flat_map(|(request_index, request)| {
+            request.remainders.iter().map(move |record| RemainderRecord { request_index, ..*record })
         });
-        write_records(directory, &workload.phone_labels, &Vec::from_iter(overdue))?;
-        let origin_progress = self.finished_requests.iter().enumerate().flat_map(|(request_index, request)| {
-            request.origin_progress.iter().map(move |record| OriginProgressRecord { request_index, ..*record })
-        });
-        write_records(directory, &workload.phone_labels, &Vec::from_iter(origin_progress))?;
+        write_records(directory, &workload.phone_labels, &Vec::from_iter(remainders))?;
         let progress = self.finished_requests.iter().map(|request| &request.progress[..]);
         write_records(directory, &workload.phone_labels, &PlaybackRecord::from_progress(progress))?;
         let labels = &workload.phone_labels;

@@ -53,6 +53,30 @@ fn crash_ends_a_pause() {
     assert_silence_until(&frame_times, 8.0);
 }
 
+/// The timer of its first request expires during the pause. Without a replica, only a timer refuses the second request.
+#[test]
+fn phone_that_has_crashed_during_a_pause_runs_its_timers_after_its_restart() {
+    let options = GeneratorOptions { cell_size: 5, demand: 0.0, ..GeneratorOptions::from_preset(Preset::Demo) };
+    let mut workload = generate_workload(&GeneratorOptions { bus_mbit_s: 0.0, ..options }).unwrap();
+    let (phone, clip) = (0, 0);
+    let events = [
+        (1.0, EventKind::Request { phone, clip }),
+        (1.01, EventKind::PhonePause { phone }),
+        (5.0, EventKind::PhoneCrash { phone }),
+        (6.0, EventKind::CoordinatorCrash { target: ReplicaTarget::Index(0) }),
+        (6.0, EventKind::CoordinatorCrash { target: ReplicaTarget::Index(1) }),
+        (6.0, EventKind::CoordinatorCrash { target: ReplicaTarget::Index(2) }),
+        (8.0, EventKind::PhoneRestart { phone }),
+        (11.0, EventKind::Request { phone, clip }),
+    ];
+    workload.events = events.map(|(time_s, kind)| Event { time_s, kind }).into();
+    let directory = tempfile::tempdir().unwrap();
+    let report =
+        simulate(&workload.apply_scale(DEFAULT_SCALE).unwrap(), &Default::default(), directory.path()).unwrap();
+    let record = read_records::<RequestRecord>(directory.path()).unwrap().remove(1);
+    assert!(report.has_passed() && record.outcome == Outcome::Refused, "{record:?}\n{report}");
+}
+
 #[test]
 fn resumed_phones_make_no_other_request_late() {
     [234, 305, 545, 756, 924, 582].into_par_iter().for_each(|seed| {

@@ -72,6 +72,11 @@ pub enum EventKind {
         phone: usize,
         loss: f64,
     },
+    /// Sets the rate of a link that has `link_mbit_s`, to at most that.
+    LinkRate {
+        phone: usize,
+        mbit_s: f64,
+    },
     Republish {
         clip: usize,
     },
@@ -82,6 +87,13 @@ pub enum EventKind {
     BusRate {
         cell: Option<CellId>,
         mbit_s: f64,
+    },
+    /// The cell's radio stops answering: it sends no frame, reports no dropped one, and attaches no arriving phone.
+    BusPause {
+        cell: Option<CellId>,
+    },
+    BusResume {
+        cell: Option<CellId>,
     },
     /// Other traffic leaves this goodput on `channel`, or on every channel if it is `None`.
     ChannelRate {
@@ -159,7 +171,8 @@ impl EventKind {
             | Self::PhoneResume { phone }
             | Self::PhoneCorrupt { phone, .. }
             | Self::PhoneMalicious { phone }
-            | Self::PhoneLoss { phone, .. } => Some(phone),
+            | Self::PhoneLoss { phone, .. }
+            | Self::LinkRate { phone, .. } => Some(phone),
             _ => None,
         }
     }

@@ -29,7 +29,7 @@ pub use generator::{
 };
 pub use phone_labels::{ParsedPhoneId, PhoneLabel, PhoneLabels};
 pub use records::*;
-pub use report::{Report, check_results};
+pub use report::{LateCounts, Report, check_results};
 pub use results::write_report;
 pub use scenario::Scenario;
 pub use seek_log::SeekLog;

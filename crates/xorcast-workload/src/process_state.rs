@@ -6,11 +6,12 @@ pub(crate) struct ProcessState {
     is_present: bool,
     is_crashed: bool,
     is_paused: bool,
+    link_mbit_s: Option<f64>,
 }
 
 impl ProcessState {
     pub fn new(phone: &Phone) -> Self {
-        Self { is_present: phone.cell.is_some(), is_crashed: false, is_paused: false }
+        Self { is_present: phone.cell.is_some(), is_crashed: false, is_paused: false, link_mbit_s: phone.link_mbit_s }
     }
 
     pub fn is_running(&self) -> bool {
@@ -34,6 +35,9 @@ impl ProcessState {
             }
             PhonePause { .. } if self.is_crashed || !self.is_present => {
                 Err("a crashed or absent phone has no process for phone_pause")
+            }
+            LinkRate { mbit_s, .. } if self.link_mbit_s.is_none_or(|limit| limit < mbit_s) => {
+                Err("link_rate needs a link_mbit_s in phones.csv that is at least its value")
             }
             _ => Ok(()),
         }

@@ -99,21 +99,14 @@ define_records! {
         readable_bytes: u64,
     }
 
-    /// The due bytes of a request or play at a deadline that it has missed, recorded by the phone. The file is optional.
-    OverdueRecord in "overdue.csv" {
+    /// What an accepted request or play lacks, sampled by its phone if the workload limits a link or has channels. The
+    /// file is optional. Each request's rows are in time order, and those of one sample have the same `time_s`.
+    RemainderRecord in "remainders.csv" {
         request_index: usize,
         time_s: f64,
+        /// The offset of a play's segment; 0 for all segments of a request.
+        offset_bytes: u64,
         missing_bytes: u64,
-        /// Those that had come from an origin.
-        origin_bytes: u64,
-    }
-
-    /// The useful origin bytes of an open request or play so far, sampled by a phone that has a radio and a limited
-    /// link. The file is optional. Each request's rows are in time order.
-    OriginProgressRecord in "origin_progress.csv" {
-        request_index: usize,
-        time_s: f64,
-        origin_bytes: u64,
     }
 
     /// A `seek` event of an accepted request, recorded by the client. The file is optional, in any order.

@@ -25,6 +25,15 @@ pub struct Report {
     pub statistics: Value,
 }
 
+/// The late requests and plays, each in one count. Only the excused ones are outside promise 2.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LateCounts {
+    pub excused_count: u64,
+    /// See [`Verdict::lost_sharers_count`].
+    pub lost_sharers_count: u64,
+    pub other_count: u64,
+}
+
 /// The keys of report.json that are not computed from the records.
 #[derive(Deserialize)]
 struct RunSettings {
@@ -60,7 +69,11 @@ impl Report {
     /// Returns one line with the count of each broken rule and the longest wait.
     pub fn summarize_violations(&self) -> String {
         let violations = self.verdicts.iter().flat_map(|verdict| &verdict.violations);
-        let counts: Vec<_> = violations.map(|violation| format!("{} x {}", violation.count, violation.rule)).collect();
+        let mut counts: Vec<_> =
+            violations.map(|violation| format!("{} x {}", violation.count, violation.rule)).collect();
+        let LateCounts { excused_count, lost_sharers_count, .. } = self.count_late_requests();
+        counts.extend((excused_count > 0).then(|| format!("{excused_count} excused")));
+        counts.extend((lost_sharers_count > 0).then(|| format!("{lost_sharers_count} without sharers")));
         let suffix = self.get_envelope_excess().map(|excess| format!("; outside the envelope: {excess}"));
         format!("{}; longest wait {:.2} s{}", counts.join(", "), self.figures.latency_max_s, suffix.unwrap_or_default())
     }
@@ -70,10 +83,17 @@ impl Report {
         self.verdicts.iter().find_map(|verdict| verdict.envelope_excess.as_deref())
     }
 
-    /// Returns whether each late request lost its radio on a link that could not carry the remainder, or had a full channel.
+    /// Returns whether each late request has an excuse: a fault after its acceptance has left its link or its channel
+    /// too slow for what it then lacked.
     pub fn are_late_requests_on_slow_links(&self) -> bool {
+        self.count_violations(Promise::Deadline) == self.count_late_requests().excused_count
+    }
+
+    pub fn count_late_requests(&self) -> LateCounts {
         let verdict = &self.verdicts[Promise::Deadline as usize];
-        self.count_violations(Promise::Deadline) == verdict.slow_link_count + verdict.full_channel_count
+        let excused_count = verdict.slow_link_count + verdict.full_channel_count;
+        let other_count = self.count_violations(Promise::Deadline) - excused_count - verdict.lost_sharers_count;
+        LateCounts { excused_count, lost_sharers_count: verdict.lost_sharers_count, other_count }
     }
 
     pub fn count_violations(&self, promise: Promise) -> u64 {
@@ -170,11 +190,14 @@ impl fmt::Display for Report {
             if let count @ 1.. = verdict.slow_link_count {
                 write!(
                     formatter,
-                    "\n     {count} of them lost their radio, on a link that could not carry the remainder"
+                    "\n     {count} of them lost their radio or a part of their link, which could not carry the remainder"
                 )?;
             }
             if let count @ 1.. = verdict.full_channel_count {
                 write!(formatter, "\n     {count} of them had a channel that roaming or other traffic had overloaded")?;
+            }
+            if let count @ 1.. = verdict.lost_sharers_count {
+                write!(formatter, "\n     {count} of them lost all sharers of their cell, which is no excuse")?;
             }
             if let Some(excess) = &verdict.envelope_excess {
                 write!(formatter, "\n     outside the envelope: {excess}")?;

@@ -90,7 +90,9 @@ impl Workload {
             match &mut event.kind {
                 // A venue without a radio does not get one.
                 EventKind::BusRate { mbit_s, .. } if self.scenario.bus_mbit_s == 0.0 => *mbit_s = 0.0,
-                EventKind::BusRate { mbit_s, .. } | EventKind::ChannelRate { mbit_s, .. } => *mbit_s /= scale as f64,
+                EventKind::BusRate { mbit_s, .. }
+                | EventKind::ChannelRate { mbit_s, .. }
+                | EventKind::LinkRate { mbit_s, .. } => *mbit_s /= scale as f64,
                 _ => {}
             }
         }

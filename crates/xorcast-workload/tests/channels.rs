@@ -47,6 +47,26 @@ fn build_slowdown(time_s: f64, mbit_s: f64) -> Event {
     Event { time_s, kind: EventKind::ChannelRate { channel: Some(ChannelId(1)), mbit_s } }
 }
 
+/// Returns what each download lacks at `fault`, if each channel has served its own in turn at 8 Mbit/s.
+fn list_remainders(downloads: &[Download], fault: Option<&Event>) -> Vec<RemainderRecord> {
+    let end_times = xorcast_proto::list_segment_end_times(std::time::Duration::from_secs(40));
+    let ends = end_times.iter().map(|time| (time.as_secs_f64() * 250_000.0) as u64).filter(|&end| end < 10_000_000);
+    let offsets = Vec::from_iter([0].into_iter().chain(ends).chain([10_000_000]));
+    let (mut records, mut free_times_s) = (Vec::new(), [f64::NEG_INFINITY; 3]);
+    for (request_index, download) in downloads.iter().enumerate() {
+        let first_byte_s = free_times_s[download.channel as usize].max(download.start_s + 0.08);
+        free_times_s[download.channel as usize] = first_byte_s + 10.0;
+        if let Some(&Event { time_s, .. }) = fault {
+            let received_bytes = ((time_s - first_byte_s) * 1e6) as u64;
+            records.extend(offsets.windows(2).map(|segment| {
+                let missing_bytes = segment[1].saturating_sub(segment[0].max(received_bytes));
+                RemainderRecord { request_index, time_s, offset_bytes: segment[0], missing_bytes }
+            }));
+        }
+    }
+    records
+}
+
 /// Checks one download for each phone, in time order, after `edit` has changed the workload.
 fn check_downloads(downloads: &[Download], events: &[Event], edit: impl FnOnce(&mut Workload)) -> Report {
     let preset = GeneratorOptions::from_preset(Preset::Wifi);
@@ -65,6 +85,7 @@ fn check_downloads(downloads: &[Download], events: &[Event], edit: impl FnOnce(&
             phone_id: state.id,
             clip_id: clip_id.clone(),
             outcome: Outcome::Completed,
+            decided_at_s: Some(start_s),
             finished_at_s: Some(finish_s),
             version: Some(1),
             hash: Some(hash.clone()),
@@ -80,6 +101,7 @@ fn check_downloads(downloads: &[Download], events: &[Event], edit: impl FnOnce(&
     let version = VersionRecord { clip_id, version: 1, size_bytes, hash, published_at_s: None, rendition };
     write_records(path, &workload.phone_labels, &records).unwrap();
     write_records(path, &workload.phone_labels, &playback).unwrap();
+    write_records(path, &workload.phone_labels, &list_remainders(downloads, events.first())).unwrap();
     write_records(path, &workload.phone_labels, &[version]).unwrap();
     write_records::<OriginRecord>(path, &workload.phone_labels, &[]).unwrap();
     write_report(&workload, Scheme::Coded, path, 0.into()).unwrap()
@@ -128,7 +150,7 @@ fn one_unavoidable_miss_explains_one_late_request() {
 #[test]
 fn overload_that_preceded_the_admission_explains_nothing() {
     let downloads = [build_request(1, 0.0, 11.0), build_request(2, 0.0, 19.0), build_request(1, 4.0, 30.0)];
-    for (roam_s, outside_count) in [(3.4, 0), (3.8, 1)] {
+    for (roam_s, outside_count) in [(3.9, 0), (4.1, 1)] {
         assert_late_counts(&check_downloads(&downloads, &[build_roam(roam_s, 1)], |_| {}), 1, outside_count);
     }
     let overbooked = [0.0; 3].map(|start_s| build_request(1, start_s, 19.0));
@@ -138,21 +160,21 @@ fn overload_that_preceded_the_admission_explains_nothing() {
 
 #[test]
 fn other_traffic_explains_a_late_request_only_if_it_follows_the_admission_and_leaves_too_little() {
-    for (time_s, mbit_s, outside_count) in [(1.0, 3.7, 1), (1.0, 3.9, 0), (-0.3, 3.7, 1), (-0.6, 3.7, 0)] {
+    for (time_s, mbit_s, outside_count) in [(1.0, 3.7, 1), (1.0, 3.9, 0), (0.01, 3.7, 1), (-0.01, 3.7, 0)] {
         let report = check_downloads(&[build_request(1, 0.0, 25.0)], &[build_slowdown(time_s, mbit_s)], |_| {});
         assert_late_counts(&report, 1, outside_count);
     }
 }
 
 #[test]
-fn phones_that_do_not_report_their_channel_take_equal_shares() {
-    // At 5 Mbit/s, phone 0 needs 16 s, and gets them by its deadline if phone 1 starts after 12.08 s.
-    for (start_s, outside_count) in [(11.8, 1), (12.4, 0)] {
+fn share_of_a_phone_that_does_not_report_its_channel_is_no_excuse() {
+    // At 5 Mbit/s, phone 0 needs 16 s, and an equal share for phone 1 leaves them only if that starts after 12.08 s.
+    for start_s in [11.8, 12.4] {
         let downloads = [build_request(1, 0.0, 25.0), Download { is_play: true, ..build_request(1, start_s, 31.0) }];
         let report = check_downloads(&downloads, &[build_slowdown(-5.0, 5.0)], |workload| {
             workload.phones[1].reports_channel = false;
         });
-        assert_late_counts(&report, 1, outside_count);
+        assert_late_counts(&report, 1, 0);
     }
 }
 

@@ -62,22 +62,26 @@ fn controls_change_only_their_own_part_of_the_files() {
     assert!((160..240).contains(&links.len()) && links.iter().all(|&link| link == (0.5, 1000.0)));
 }
 
-/// Checks a request at 0 s for 10 MB, which ends at `finish_s` with 8 MB from the origin.
+fn set_bus_rate(time_s: f64, mbit_s: f64) -> Event {
+    Event { time_s, kind: EventKind::BusRate { cell: None, mbit_s } }
+}
+
+/// Checks a request at 0 s for 10 MB, which lacks 8 MB until 20 s, and ends at `finish_s` with those from the origin.
 fn check_request(link_mbit_s: f64, outage_s: Option<f64>, finish_s: f64) -> Report {
-    let outage = outage_s.map(|time_s| Event { time_s, kind: EventKind::BusRate { cell: None, mbit_s: 0.0 } });
-    check_request_with_faults(link_mbit_s, outage, finish_s)
+    check_request_with_faults(link_mbit_s, outage_s.map(|time_s| set_bus_rate(time_s, 0.0)), finish_s)
 }
 
 fn check_request_with_faults(link_mbit_s: f64, faults: impl IntoIterator<Item = Event>, finish_s: f64) -> Report {
-    check_request_with_records(link_mbit_s, faults, finish_s, &[], &[])
+    check_request_with_records(link_mbit_s, faults, finish_s, Some(&[(20.0, 8_000_000)]), |_| {})
 }
 
+/// `remainders` has the time and the missing bytes of each sample.
 fn check_request_with_records(
     link_mbit_s: f64,
     faults: impl IntoIterator<Item = Event>,
     finish_s: f64,
-    overdue_records: &[OverdueRecord],
-    origin_progress: &[OriginProgressRecord],
+    remainders: Option<&[(f64, u64)]>,
+    edit: impl FnOnce(&mut RequestRecord),
 ) -> Report {
     let demo = GeneratorOptions::from_preset(Preset::Demo);
     let options = GeneratorOptions { clip_count: 1, min_clip_mb: 10.0, max_clip_mb: 10.0, demand: 0.0, ..demo };
@@ -92,18 +96,22 @@ fn check_request_with_records(
         phone_id: workload.phones[0].id,
         clip_id: clip_id.clone(),
         outcome: Outcome::Completed,
+        decided_at_s: Some(0.5),
         finished_at_s: Some(finish_s),
         version: Some(1),
         hash: Some(hash.clone()),
         ..RequestRecord::default()
     };
     record.set_source_bytes(SourceBytes { cache: 0, origin: 8_000_000, xor: 0, plain: 2_000_000 });
+    edit(&mut record);
     let (size_bytes, rendition) = (10_000_000, Rendition::Original);
     let version = VersionRecord { clip_id, version: 1, size_bytes, hash, published_at_s: None, rendition };
     write_records(path, &workload.phone_labels, &[record]).unwrap();
     write_records(path, &workload.phone_labels, &[version]).unwrap();
-    write_records(path, &workload.phone_labels, overdue_records).unwrap();
-    write_records(path, &workload.phone_labels, origin_progress).unwrap();
+    if let Some(remainders) = remainders {
+        let build_row = |&(time_s, missing_bytes)| RemainderRecord { time_s, missing_bytes, ..Default::default() };
+        write_records(path, &workload.phone_labels, &Vec::from_iter(remainders.iter().map(build_row))).unwrap();
+    }
     write_records::<OriginRecord>(path, &workload.phone_labels, &[]).unwrap();
     write_report(&workload, Scheme::Coded, path, 0.into()).unwrap()
 }
@@ -123,56 +131,101 @@ fn late_request_is_outside_only_if_its_link_could_not_carry_the_remainder_of_a_l
 }
 
 #[test]
-fn remainder_omits_what_a_degraded_or_restored_radio_delivers() {
-    let set_rate = |time_s, mbit_s| Event { time_s, kind: EventKind::BusRate { cell: None, mbit_s } };
-    for faults in [
-        vec![set_rate(2.0, 1.0)],
-        vec![Event { time_s: 2.0, kind: EventKind::BusLoss { cell: None, loss: 0.5 } }],
-        vec![set_rate(2.0, 0.0), set_rate(10.0, 1e6)],
+fn radio_fault_is_no_excuse_if_what_remains_of_the_radio_carries_what_the_link_leaves() {
+    // The link of 2 Mbit/s leaves 4 MB, for which the bus has the time from 2 to 18.5 s, at a loss of 5%.
+    let set_loss = |loss| Event { time_s: 2.0, kind: EventKind::BusLoss { cell: None, loss } };
+    for (faults, is_outside) in [
+        (vec![set_bus_rate(2.0, 2.0)], true),
+        (vec![set_bus_rate(2.0, 2.1)], false),
+        (vec![set_loss(0.5)], false),
+        (vec![set_loss(1.0)], true),
+        (vec![set_bus_rate(2.0, 0.0), set_bus_rate(18.3, 1e6)], false),
+        (vec![set_bus_rate(2.0, 0.0), set_bus_rate(18.5, 1e6)], true),
     ] {
-        for (link_mbit_s, is_outside) in [(3.9, true), (4.1, false)] {
-            let report = check_request_with_faults(link_mbit_s, faults.clone(), 25.0);
+        let report = check_request_with_faults(2.0, faults.clone(), 25.0);
+        assert_eq!(report.are_late_requests_on_slow_links(), is_outside, "{faults:?}: {report}");
+    }
+}
+
+#[test]
+fn remainder_is_what_was_missing_at_the_fault_whatever_arrives_later() {
+    // The link of 4 Mbit/s carries 8 MB in time.
+    for (missing_bytes, is_outside) in [(8_100_000, true), (7_900_000, false)] {
+        for (later_bytes, origin) in [(7_800_000, 10_000_000), (1, 0)] {
+            let remainders = [(1.9, 10_000_000), (2.1, missing_bytes), (20.0, later_bytes)];
+            let sources = SourceBytes { origin, plain: 10_000_000 - origin, ..Default::default() };
+            let edit = |record: &mut RequestRecord| record.set_source_bytes(sources);
+            let report = check_request_with_records(4.0, [set_bus_rate(2.0, 0.0)], 25.0, Some(&remainders), edit);
             assert_eq!(report.are_late_requests_on_slow_links(), is_outside, "{report}");
         }
     }
 }
 
 #[test]
-fn remainder_is_what_the_bus_had_not_delivered_at_the_deadline() {
-    // The link of 4 Mbit/s carries 8 MB in time.
-    let outage = Event { time_s: 2.0, kind: EventKind::BusRate { cell: None, mbit_s: 0.0 } };
-    for (missing_bytes, origin_bytes, is_outside) in
-        [(3_100_000, 5_000_000, true), (2_900_000, 5_000_000, false), (8_100_000, 0, true), (7_900_000, 0, false)]
-    {
-        let record = OverdueRecord { request_index: 0, time_s: 20.0, missing_bytes, origin_bytes };
-        let report = check_request_with_records(4.0, [outage], 25.0, &[record], &[]);
+fn remainder_without_samples_is_what_was_neither_cached_nor_readable() {
+    for (cache, is_outside) in [(1_900_000, true), (2_100_000, false)] {
+        let sources = SourceBytes { cache, origin: 10_000_000 - cache, ..Default::default() };
+        let edit = |record: &mut RequestRecord| record.set_source_bytes(sources);
+        let report = check_request_with_records(4.0, [set_bus_rate(2.0, 0.0)], 25.0, None, edit);
         assert_eq!(report.are_late_requests_on_slow_links(), is_outside, "{report}");
     }
 }
 
 #[test]
-fn remainder_omits_origin_bytes_from_before_the_loss() {
-    // The link of 4 Mbit/s carries 8 MB in time.
-    let outage = Event { time_s: 2.0, kind: EventKind::BusRate { cell: None, mbit_s: 0.0 } };
-    let overdue = [OverdueRecord { request_index: 0, time_s: 20.0, missing_bytes: 3_500_000, origin_bytes: 5_000_000 }];
-    for (time_s, origin_bytes, is_outside) in [(1.9, 400_000, true), (1.9, 600_000, false), (2.1, 600_000, true)] {
-        let progress = [OriginProgressRecord { request_index: 0, time_s, origin_bytes }];
-        let report = check_request_with_records(4.0, [outage], 25.0, &overdue, &progress);
-        assert_eq!(report.are_late_requests_on_slow_links(), is_outside, "{report}");
-    }
-}
-
-#[test]
-fn loss_before_the_request_counts_only_while_it_looks_like_a_stall() {
-    let set_rate = |time_s, mbit_s| Event { time_s, kind: EventKind::BusRate { cell: None, mbit_s } };
-    for (faults, is_outside) in [
-        (vec![set_rate(-1.4, 0.0)], true),
-        (vec![set_rate(-1.6, 0.0)], false),
-        (vec![set_rate(-5.0, 1.0), set_rate(2.0, 0.0)], true),
-        (vec![set_rate(-5.0, 0.0), set_rate(2.0, 1.0)], false),
+fn loss_before_the_acceptance_is_no_excuse() {
+    for (faults, decided_s, is_outside) in [
+        (vec![set_bus_rate(0.1, 0.0)], 0.5, true),
+        (vec![set_bus_rate(-0.1, 0.0)], 0.5, false),
+        (vec![set_bus_rate(1.0, 0.0)], 2.0, false),
+        (vec![set_bus_rate(-5.0, 2.0), set_bus_rate(2.0, 0.0)], 0.5, true),
+        (vec![set_bus_rate(-5.0, 0.0), set_bus_rate(2.0, 0.1)], 0.5, false),
+        // The request would be late without the second fault too.
+        (vec![set_bus_rate(-5.0, 0.1), set_bus_rate(2.0, 0.0)], 0.5, false),
     ] {
-        let report = check_request_with_faults(3.0, faults.clone(), 25.0);
+        let edit = |record: &mut RequestRecord| record.decided_at_s = Some(decided_s);
+        let report = check_request_with_records(3.0, faults.clone(), 25.0, Some(&[(20.0, 8_000_000)]), edit);
         assert_eq!(report.are_late_requests_on_slow_links(), is_outside, "{faults:?}: {report}");
+    }
+}
+
+#[test]
+fn paused_radio_counts_like_an_outage() {
+    for (resume_s, is_outside) in [(3.5, false), (19.0, true)] {
+        let faults = [(2.0, EventKind::BusPause { cell: None }), (resume_s, EventKind::BusResume { cell: None })];
+        let report = check_request_with_faults(2.0, faults.map(|(time_s, kind)| Event { time_s, kind }), 25.0);
+        assert_eq!(report.are_late_requests_on_slow_links(), is_outside, "{report}");
+    }
+}
+
+#[test]
+fn slowed_link_is_an_excuse_only_if_it_sufficed_before_and_no_radio_replaces_it() {
+    // From 4 s on, 8 MB need 4 Mbit/s.
+    for (link_mbit_s, slowed_mbit_s, has_radio, is_outside) in
+        [(8.0, 3.9, false, true), (8.0, 4.1, false, false), (3.9, 1.0, false, false), (8.0, 1.0, true, false)]
+    {
+        let slowdown = Event { time_s: 4.0, kind: EventKind::LinkRate { phone: 0, mbit_s: slowed_mbit_s } };
+        let faults = [slowdown].into_iter().chain((!has_radio).then_some(set_bus_rate(-5.0, 0.0)));
+        let report = check_request_with_faults(link_mbit_s, faults, 25.0);
+        assert_eq!(report.are_late_requests_on_slow_links(), is_outside, "{report}");
+    }
+}
+
+#[test]
+fn presets_with_further_faults_survive_saving_and_slowdowns_change_no_other_event() {
+    for preset in [Preset::RandomChannelLinks, Preset::RandomRadioPauses, Preset::RandomLinkSlowdowns] {
+        let options = GeneratorOptions::from_seeded_preset(preset, 3);
+        let (workload, directory) = (generate_workload(&options).unwrap(), tempfile::tempdir().unwrap());
+        workload.save(directory.path()).unwrap();
+        assert_eq!(Workload::load(directory.path(), &[], 1).unwrap(), workload);
+        let has_pause = workload.events.iter().any(|event| matches!(event.kind, EventKind::BusPause { .. }));
+        assert_eq!(has_pause, preset == Preset::RandomRadioPauses);
+        let is_slowdown = |event: &Event| matches!(event.kind, EventKind::LinkRate { .. });
+        let (slowdowns, other_events): (Vec<_>, Vec<_>) = workload.events.into_iter().partition(is_slowdown);
+        assert_eq!(slowdowns.is_empty(), preset != Preset::RandomLinkSlowdowns);
+        assert_eq!(
+            generate_workload(&GeneratorOptions { slowed_link_share: 0.0, ..options }).unwrap().events,
+            other_events
+        );
     }
 }
 
@@ -198,15 +251,17 @@ fn link_carries_nothing_while_its_phone_is_paused() {
 }
 
 #[test]
-fn cell_has_lost_its_radio_only_if_no_sharer_runs_for_longer_than_a_stall() {
+fn loss_of_all_sharers_for_longer_than_a_stall_is_counted_and_is_no_excuse() {
     let demo = GeneratorOptions::from_preset(Preset::Demo);
-    for (running_count, resume_s, is_outside) in [(1, 4.0, true), (100, 4.0, false), (1, 3.5, false)] {
+    for (running_count, resume_s, lost_sharers_count) in [(1, 19.0, 1), (100, 19.0, 0), (1, 3.5, 0)] {
         let pauses = (running_count..demo.cell_size as usize).map(|phone| EventKind::PhonePause { phone });
         let faults = pauses.chain([EventKind::OptOut { phone: 0 }]).map(|kind| Event { time_s: 2.0, kind });
         let phones = running_count..demo.cell_size as usize;
         let resumptions = phones.map(|phone| Event { time_s: resume_s, kind: EventKind::PhoneResume { phone } });
         let report = check_request_with_faults(3.9, faults.chain(resumptions), 25.0);
-        assert_eq!(report.are_late_requests_on_slow_links(), is_outside, "{report}");
+        let expected = LateCounts { excused_count: 0, lost_sharers_count, other_count: 1 - lost_sharers_count };
+        assert_eq!(report.count_late_requests(), expected, "{report}");
+        assert!(!report.are_late_requests_on_slow_links(), "{report}");
     }
 }
 

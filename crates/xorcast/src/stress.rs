@@ -6,7 +6,7 @@ use anyhow::Context;
 use clap::{ArgMatches, FromArgMatches, ValueEnum};
 use rayon::prelude::*;
 use xorcast_sim::{has_schedule_failed, simulate_schedule};
-use xorcast_workload::{Figures, GeneratorOptions, Preset, Report};
+use xorcast_workload::{Figures, GeneratorOptions, LateCounts, Preset, Report};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Outcome {
@@ -71,13 +71,25 @@ pub fn run_schedules(count: u32, preset: Preset, is_brief: bool, overrides: &Arg
             Outcome::Failed => progress.suspend(|| println!("FAILED: {arguments}: {summary}\n{report}\n")),
         }
         progress.inc(1);
-        anyhow::Ok((outcome, report.figures))
+        let late_counts = report.count_late_requests();
+        anyhow::Ok(((outcome, report.figures), late_counts))
     };
     // Unlike a parallel range, a bridge starts no second schedule on a thread that waits inside a simulation.
     let seeds = (*overrides.get_one("seed").unwrap_or(&1)..=u64::MAX).take(count as usize).par_bridge();
-    let results = seeds.map(run_schedule).collect::<anyhow::Result<Vec<_>>>()?;
+    let (results, late_counts): (Vec<_>, Vec<_>) = seeds.map(run_schedule).collect::<anyhow::Result<_>>()?;
     progress.finish_and_clear();
+    print_late_counts(&late_counts);
     Ok(print_summary(count, &results)?)
+}
+
+fn print_late_counts(schedules: &[LateCounts]) {
+    let sum_counts = |get_count: fn(&LateCounts) -> u64| schedules.iter().map(get_count).sum::<u64>();
+    println!(
+        "Late requests and plays: {} excused, {} after the loss of all sharers of a cell, {} others",
+        sum_counts(|counts| counts.excused_count),
+        sum_counts(|counts| counts.lost_sharers_count),
+        sum_counts(|counts| counts.other_count)
+    );
 }
 
 fn print_summary(count: u32, results: &[(Outcome, Figures)]) -> Result<(), StressError> {

@@ -98,6 +98,13 @@ impl Link {
         self.own_medium.is_some() || !self.channels.0.is_empty()
     }
 
+    /// Does nothing on a link without a rate of its own.
+    pub fn set_rate(&self, bytes_per_second: f64) {
+        if let Some(medium) = &self.own_medium {
+            *lock_value(&medium.bytes_per_second) = bytes_per_second;
+        }
+    }
+
     pub fn set_channel(&self, id: Option<ChannelId>) {
         *lock_value(&self.channel_id) = id;
     }

@@ -139,6 +139,10 @@ impl Drop for Run {
 impl Run {
     /// Checks this host's resources, and starts its servers.
     pub async fn start(workload: Workload, options: RunOptions) -> Result<Self> {
+        anyhow::ensure!(
+            !workload.events.iter().any(|event| matches!(event.kind, xorcast_workload::EventKind::BusPause { .. })),
+            "events.csv has bus_pause, which only `xorcast simulate` replays: one radio process serves several cells"
+        );
         let scenario = &workload.scenario;
         let cluster_options = ClusterOptions {
             coordinator_count: scenario.coordinator_count.into(),

@@ -237,6 +237,11 @@ impl PhoneReplay {
                     self.report_channel();
                 }
             }
+            EventKind::LinkRate { mbit_s, .. } => {
+                if let Some(link) = &self.link {
+                    link.set_rate(to_bytes_per_second(mbit_s));
+                }
+            }
             EventKind::PhoneRestart { .. } => self.is_crashed = false,
             EventKind::PhoneCrash { .. } => {
                 self.is_crashed = true;

@@ -4,20 +4,20 @@ use std::time::Duration;
 
 use xorcast_phone_core::{Phone, RequestEvent};
 use xorcast_proto::{PhoneId, RequestSerial, SourceBytes, Timestamp};
-use xorcast_workload::{OriginProgressRecord, Outcome, OverdueRecord, RequestRecord};
+use xorcast_workload::{Outcome, RequestRecord};
 
 use crate::client_request::ClientRequest;
 use crate::context::{Context, to_seconds};
 use crate::runtime::Runtime;
 
-const ORIGIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+const REMAINDER_SAMPLE_INTERVAL: Duration = Duration::from_millis(150);
 
 #[derive(Default)]
 pub(crate) struct Client {
     pub open_requests: Vec<ClientRequest>,
     /// The clip and the serial of each request that is completed and is the phone's latest for its clip.
     completed_requests: Vec<(usize, RequestSerial)>,
-    origin_sampled_at: Timestamp,
+    remainders_sampled_at: Timestamp,
 }
 
 impl Client {
@@ -75,41 +75,14 @@ impl Client {
         self.open_requests.iter().find(|request| request.serial == serial)?.get_position(context)
     }
 
-    /// Records each deadline that has passed since the last call, and returns the next one.
-    pub fn record_missed_deadlines(&mut self, context: &Context, now: Timestamp, phone: &Phone) -> Option<Timestamp> {
-        let record_request = |request: &mut ClientRequest| {
-            let deadline = phone.get_next_deadline(request.serial).filter(|&time| time > request.missed_deadline)?;
-            if deadline > now {
-                return Some(deadline);
-            }
-            let symbols = phone.count_overdue_symbols(now, request.serial)?;
-            let [missing_bytes, origin_bytes] = [symbols.missing_count, symbols.origin_count]
-                .map(|count| count * u64::from(context.parameters.geometry.symbol_bytes));
-            let record = OverdueRecord { request_index: 0, time_s: to_seconds(now), missing_bytes, origin_bytes };
-            request.overdue_records.push(record);
-            request.missed_deadline = deadline;
-            None
-        };
-        self.open_requests.iter_mut().filter_map(record_request).min()
-    }
-
-    /// Records each open request's origin bytes, if they have changed and the sampling interval has passed.
-    pub fn sample_origin_progress(&mut self, context: &Context, now: Timestamp, phone: &Phone) {
-        if now - self.origin_sampled_at < ORIGIN_SAMPLE_INTERVAL {
+    /// Records what each accepted request lacks, if the sampling interval has passed.
+    pub fn sample_remainders(&mut self, context: &Context, now: Timestamp, phone: &Phone) {
+        if now - self.remainders_sampled_at < REMAINDER_SAMPLE_INTERVAL {
             return;
         }
-        self.origin_sampled_at = now;
+        self.remainders_sampled_at = now;
         for request in &mut self.open_requests {
-            // Every segment is overdue at the last timestamp.
-            let Some(symbols) = phone.count_overdue_symbols(Timestamp(u64::MAX), request.serial) else { continue };
-            let origin_bytes = symbols.origin_count * u64::from(context.parameters.geometry.symbol_bytes);
-            if origin_bytes != request.origin_progress.last().map_or(0, |record| record.origin_bytes) {
-                request.origin_progress.push(OriginProgressRecord {
-                    request_index: 0,
-                    time_s: to_seconds(now),
-                    origin_bytes,
-                });
-            }
+            request.record_remainders(context, now, phone.list_remainders(request.serial));
         }
     }
 

@@ -123,7 +123,12 @@ impl PhoneNode {
         if self.process.is_some() && self.radio_cell.is_some() && runtime.context.parameters.bus_mbit_s > 0.0 {
             bus.attach_phone(self.id, station);
             self.frame_loss.inspect(|&loss| bus.set_phone_loss(self.id, loss));
-            self.handle_radio_event(now, RadioEvent::Cell(self.radio_cell), runtime);
+            // A phone has left its previous cell, but learns its new one only from a radio that answers.
+            let mut cell = self.radio_cell;
+            if let Some(events) = &mut runtime.withheld_radio_events {
+                events.push((self.id, RadioEvent::Cell(cell.take())));
+            }
+            self.handle_radio_event(now, RadioEvent::Cell(cell), runtime);
         }
     }
 

@@ -92,8 +92,11 @@ impl PhoneNode {
 
     /// `scheduled` is the time of the timer heap's entry, which can be obsolete.
     pub fn handle_timer(&mut self, now: Timestamp, scheduled: Timestamp, runtime: &mut Runtime) {
-        if self.scheduled_timeout == Some(scheduled) && self.pause_backlog.is_none() {
-            self.handle_timeouts(now, runtime);
+        match (self.scheduled_timeout == Some(scheduled), &self.pause_backlog) {
+            (true, None) => self.handle_timeouts(now, runtime),
+            // The entry has left the heap, so the resumed or restarted process must schedule a new one.
+            (true, Some(_)) => self.scheduled_timeout = None,
+            (false, _) => {}
         }
     }
 
@@ -110,12 +113,10 @@ impl PhoneNode {
         }
         self.scheduled_timeout = None;
         let Some(process) = &self.process else { return };
-        let context = runtime.context;
-        if context.workload.phones[self.index].link_mbit_s.is_some() && context.parameters.has_radio() {
-            self.client.sample_origin_progress(context, now, &process.phone);
+        if runtime.context.has_limited_downlinks {
+            self.client.sample_remainders(runtime.context, now, &process.phone);
         }
-        let deadline = self.client.record_missed_deadlines(context, now, &process.phone);
-        let timeouts = [process.phone.next_timeout(), self.placement.machine.next_timeout(), deadline];
+        let timeouts = [process.phone.next_timeout(), self.placement.machine.next_timeout()];
         let timeout = timeouts.into_iter().flatten().min();
         self.schedule_timeout(timeout.map(|time| time.max(now + TIMER_RESOLUTION)), runtime);
     }

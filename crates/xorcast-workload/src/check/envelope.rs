@@ -4,7 +4,6 @@
 //! that a doubtful case counts as inside.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 
 use xorcast_proto::CellId;
 
@@ -69,6 +68,8 @@ struct CellState {
     missing_mbit_s: f64,
     /// The bus's loss above `bus_loss`.
     excess_loss: f64,
+    /// The radio is paused for longer than a stall.
+    is_paused: bool,
 }
 
 impl CellState {
@@ -77,17 +78,7 @@ impl CellState {
     }
 
     fn is_degraded(&self) -> bool {
-        self.missing_mbit_s > 0.0 || self.excess_loss > 0.0
-    }
-
-    fn has_lost_radio(&self) -> bool {
-        self.has_radio && (self.running_sharer_count == 0 || self.is_degraded())
-    }
-
-    fn is_worse_than(&self, previous: &Self) -> bool {
-        self.missing_mbit_s > previous.missing_mbit_s
-            || self.excess_loss > previous.excess_loss
-            || (self.running_sharer_count == 0 && previous.running_sharer_count > 0)
+        self.missing_mbit_s > 0.0 || self.excess_loss > 0.0 || self.is_paused
     }
 
     fn has_failed(&self, min_sharer_share: f64) -> bool {
@@ -160,14 +151,20 @@ impl<'a> VenueState<'a> {
         }
         let cell_count = self.cells.len();
         let get_indexes = |cell: Option<CellId>| cell.map_or(0..cell_count, |id| id.0 as usize..id.0 as usize + 1);
+        let stall_end_s = time_s + self.scenario.tolerated_stall_s + TIME_RESOLUTION_S;
+        let mut stall_events = later_events.iter().take_while(|event| event.time_s <= stall_end_s);
         match kind {
+            BusPause { cell } | BusResume { cell } => {
+                let is_paused =
+                    kind == BusPause { cell } && !stall_events.any(|event| event.kind == BusResume { cell });
+                self.cells[get_indexes(cell)].iter_mut().for_each(|cell| cell.is_paused = is_paused);
+            }
             BusLoss { cell, loss } => self.cells[get_indexes(cell)]
                 .iter_mut()
                 .for_each(|cell| cell.excess_loss = (loss - self.scenario.bus_loss).max(0.0)),
             BusRate { cell, mbit_s } => {
-                let stall_end_s = time_s + self.scenario.tolerated_stall_s + TIME_RESOLUTION_S;
                 let is_full_rate = |mbit_s| mbit_s >= self.scenario.bus_mbit_s;
-                let is_stall = later_events.iter().take_while(|event| event.time_s <= stall_end_s).any(
+                let is_stall = stall_events.any(
                     |event| matches!(event.kind, BusRate { cell: other, mbit_s } if other == cell && is_full_rate(mbit_s)),
                 );
                 let missing_mbit_s = if is_stall { 0.0 } else { (self.scenario.bus_mbit_s - mbit_s).max(0.0) };
@@ -288,35 +285,24 @@ pub(super) struct ExcessHistory {
     venue: Timeline<Option<(f64, Excess)>>,
     /// The opt-outs and crashes that leave each cell with too few sharers.
     sharer_losses: Vec<Vec<(f64, Excess)>>,
-    /// The periods, each longer than a stall, in which a cell lacks a part of its radio or has no running sharer.
-    radio_losses: Vec<Vec<Range<f64>>>,
-    /// The times at which each cell's radio has become worse, or its last sharer has stopped.
-    degradation_times: Vec<Vec<f64>>,
-    has_radio: Vec<bool>,
-    tolerated_stall_s: f64,
+    /// Whether each cell has a sharer that is running.
+    has_sharers: Vec<Timeline<bool>>,
 }
 
 impl ExcessHistory {
     pub fn new(workload: &Workload) -> Self {
         let mut state = VenueState::new(workload);
         let (mut venue, mut sharer_losses) = (Timeline::new(None), vec![Vec::new(); state.cells.len()]);
-        let list_initial_loss = |cell: &CellState| Vec::from_iter(cell.has_lost_radio().then_some(f64::MIN..f64::MAX));
-        let mut radio_losses = Vec::from_iter(state.cells.iter().map(list_initial_loss));
-        let (mut previous_cells, mut degradation_times) = (state.cells.clone(), vec![Vec::new(); state.cells.len()]);
+        let mut has_sharers =
+            Vec::from_iter(state.cells.iter().map(|cell| Timeline::new(cell.running_sharer_count > 0)));
         for (index, &event) in workload.events.iter().enumerate() {
             let (time_s, later_events) = (event.time_s, &workload.events[index + 1..]);
             venue.push(time_s, state.apply_event(event, later_events).map(|excess| (time_s, excess)));
             if later_events.first().is_none_or(|next| next.time_s > time_s) {
                 venue.push(time_s, state.find_venue_excess(time_s).map(|excess| (time_s, excess)));
-                for ((times, previous), cell) in degradation_times.iter_mut().zip(&mut previous_cells).zip(&state.cells)
-                {
-                    times.extend(cell.is_worse_than(&std::mem::replace(previous, *cell)).then_some(time_s));
-                }
-                for (periods, cell) in radio_losses.iter_mut().zip(&state.cells) {
-                    match (periods.last_mut().filter(|period| period.end > time_s), cell.has_lost_radio()) {
-                        (Some(period), false) => period.end = time_s,
-                        (None, true) => periods.push(time_s..f64::MAX),
-                        _ => {}
+                for (timeline, cell) in has_sharers.iter_mut().zip(&state.cells) {
+                    if timeline.get_value(time_s) != (cell.running_sharer_count > 0) {
+                        timeline.push(time_s, cell.running_sharer_count > 0);
                     }
                 }
             }
@@ -326,30 +312,14 @@ impl ExcessHistory {
                 sharer_losses[cell.0 as usize].extend(state.find_sharer_excess(cell).map(|excess| (time_s, excess)));
             }
         }
-        let max_stall_s = workload.scenario.tolerated_stall_s + TIME_RESOLUTION_S;
-        radio_losses.iter_mut().for_each(|periods| periods.retain(|period| period.end - period.start > max_stall_s));
-        let has_radio = state.cells.iter().map(|cell| cell.has_radio).collect();
-        let tolerated_stall_s = workload.scenario.tolerated_stall_s;
-        Self { venue, sharer_losses, radio_losses, degradation_times, has_radio, tolerated_stall_s }
+        Self { venue, sharer_losses, has_sharers }
     }
 
-    /// Returns the first time in `period` at which a request's phone, which is in `cells`, loses a part of the radio
-    /// that it had at its admission. Admission must allow for an earlier loss, unless that still looks like a stall.
-    pub fn find_radio_loss(&self, period: Range<f64>, cells: &Timeline<CellId>) -> Option<f64> {
-        let is_lost =
-            |cell: CellId, time_s| self.radio_losses[cell.0 as usize].iter().any(|loss| loss.contains(&time_s));
-        let degradations = cells.list_values(period.start, period.end).flat_map(|cell| {
-            let times = self.degradation_times[cell.0 as usize].iter();
-            let times = times.filter(|&&time_s| time_s + self.tolerated_stall_s >= period.start);
-            times.map(|time_s| time_s.max(period.start)).filter(move |&time_s| cells.get_value(time_s) == cell)
-        });
-        let moves = cells.list_change_times().filter(|&time_s| {
-            let previous = cells.get_value(time_s - TIME_RESOLUTION_S);
-            self.has_radio[previous.0 as usize] && !is_lost(previous, time_s)
-        });
-        let is_loss = |time_s: &f64| period.contains(time_s) && is_lost(cells.get_value(*time_s), *time_s);
-        let has_radio = self.has_radio[cells.get_value(period.start).0 as usize];
-        degradations.chain(moves).filter(is_loss).reduce(f64::min).filter(|_| has_radio)
+    /// Returns each cell's `bus_rates`, with 0 while it has no running sharer.
+    pub fn apply_sharer_losses(&self, bus_rates: &[Timeline<f64>]) -> Vec<Timeline<f64>> {
+        let outage = Timeline::new(0.0);
+        let cells = self.has_sharers.iter().zip(bus_rates);
+        cells.map(|(cell, rates)| cell.select_values(|has_sharers| if has_sharers { rates } else { &outage })).collect()
     }
 
     /// Describes a limit that is exceeded between `start_s` and `end_s` for a request whose phone is in `cells`.

@@ -2,12 +2,15 @@
 
 mod channels;
 mod envelope;
+mod excuses;
 pub(crate) mod figures;
 mod links;
 mod opt_outs;
 mod placement;
 mod playback;
 mod plays;
+mod radios;
+mod remainders;
 mod replay;
 mod requests;
 mod rule_checker;
@@ -81,12 +84,16 @@ pub struct Verdict {
     /// A limit of the fault envelope that the workload exceeds, if every late request meets such a fault.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub envelope_excess: Option<String>,
-    /// The late requests that lost their radio, and whose link could not carry the remainder.
+    /// The late requests whose link could not carry what they lacked when it slowed or when they lost their radio.
     #[serde(default)]
     pub slow_link_count: u64,
     /// The further late requests whose channel no order of service could have saved, after roaming or other traffic.
     #[serde(default)]
     pub full_channel_count: u64,
+    /// The further late requests that would be among those if the loss of all of a cell's sharers were that of its
+    /// radio. The promise covers them.
+    #[serde(default)]
+    pub lost_sharers_count: u64,
 }
 
 impl Verdict {
@@ -142,6 +149,7 @@ impl Findings {
                     envelope_excess: None,
                     slow_link_count: 0,
                     full_channel_count: 0,
+                    lost_sharers_count: 0,
                 })
                 .into(),
         )

@@ -5,22 +5,20 @@ use std::path::Path;
 
 use rustc_hash::FxHashMap;
 
-use super::Findings;
 use super::Promise::{Deadline, NoSilentDrop};
-use super::channels::ChannelOverloads;
 use super::envelope::ExcessHistory;
-use super::links::{InterruptedRequest, exceeds_link};
+use super::excuses::{Excuse, ExcuseFinder, RunHistory};
 use super::playback::{compute_playback_start_s, read_progress};
 use super::plays::{PlayEvents, check_play};
+use super::radios::list_bus_rates;
+use super::remainders::RemainderHistory;
 use super::replay::ReplayHistory;
 use super::rule_checker::{RuleChecker, extend_deadline_s};
 use super::summaries::RequestSummary;
 use super::versions::check_versions;
+use super::{Findings, Verdict};
 use crate::timeline::Timeline;
-use crate::{
-    EventKind, OriginProgressRecord, Outcome, OverdueRecord, RequestRecord, VersionRecord, Workload, WorkloadError,
-    read_records, visit_records,
-};
+use crate::{EventKind, Outcome, RequestRecord, VersionRecord, Workload, WorkloadError, read_records};
 
 pub(super) fn check_requests<'a>(
     workload: &Workload,
@@ -113,54 +111,30 @@ pub(super) fn check_requests<'a>(
     };
     let summaries: Vec<_> = workload.list_requests().zip(records).enumerate().map(summarize).collect();
     if !late_requests.is_empty() {
-        let mut overdue_records: FxHashMap<_, Vec<OverdueRecord>> = FxHashMap::default();
-        visit_records(directory, |row: OverdueRecord| overdue_records.entry(row.request_index).or_default().push(row))?;
-        let history = ExcessHistory::new(workload);
-        let find_radio_loss = |&RequestSummary { record, start_s, phone, .. }: &RequestSummary| {
-            history.find_radio_loss(start_s..record.finished_at_s?, &cells[phone])
-        };
-        let radio_losses = Vec::from_iter(summaries.iter().map(find_radio_loss));
-        let mut overloads = match workload.has_channels() {
-            true => ChannelOverloads::new(workload, &summaries, &radio_losses).describe_overloads(&late_requests),
-            false => FxHashMap::default(),
-        };
-        let mut origin_progress: FxHashMap<_, Vec<OriginProgressRecord>> = FxHashMap::default();
-        visit_records(directory, |row: OriginProgressRecord| {
-            origin_progress.entry(row.request_index).or_default().push(row)
-        })?;
-        let (verdict, mut excesses) = (&mut findings.0[Deadline as usize], Vec::new());
-        for &late_index in &late_requests {
-            let late @ &RequestSummary { start_s, due_s, phone, .. } = &summaries[late_index];
-            let link_excess = radio_losses[late_index].filter(|&loss_s| loss_s < due_s).filter(|&loss_s| {
-                let count_origin_bytes = |index| {
-                    let rows = origin_progress.get(&index).into_iter().flatten();
-                    rows.take_while(|row| row.time_s <= loss_s).last().map_or(0, |row| row.origin_bytes)
-                };
-                let count_readable_bytes = |index| {
-                    let rows = progress.get(&index).into_iter().flatten();
-                    rows.take_while(|row| row.0 <= loss_s).last().map_or(0, |row| row.1)
-                };
-                let requests = summaries.iter().enumerate().filter(|(_, other)| other.phone == phone);
-                let requests = Vec::from_iter(requests.map(|(index, summary)| InterruptedRequest {
-                    summary,
-                    readable_bytes: count_readable_bytes(index),
-                    earlier_origin_bytes: count_origin_bytes(index),
-                    overdue_records: overdue_records.get(&index).map_or(&[], Vec::as_slice),
-                }));
-                let own_pauses = pauses.get(&phone).map_or(&[][..], Vec::as_slice);
-                exceeds_link(workload, late, loss_s, own_pauses, &requests)
-            });
-            verdict.slow_link_count += u64::from(link_excess.is_some());
-            let describe = |loss_s| format!("at {loss_s:.1} s, a phone whose link is too slow loses its radio");
-            let overload = overloads.remove(&late_index);
-            verdict.full_channel_count += u64::from(overload.is_some() && link_excess.is_none());
-            excesses.push(
-                history.describe_excess(start_s, due_s, &cells[phone]).or(link_excess.map(describe)).or(overload),
-            );
-        }
-        verdict.envelope_excess = excesses.into_iter().reduce(|first, other| other.and(first)).flatten();
+        let remainders = RemainderHistory::read(workload, directory, &summaries, &progress)?;
+        let run = RunHistory { workload, summaries: &summaries, remainders, cells: &cells, pauses: &pauses };
+        explain_late_requests(&run, &late_requests, &mut findings.0[Deadline as usize]);
     }
     Ok(summaries)
+}
+
+/// Sets the counts and the `envelope_excess` of `verdict`. `late_requests` has indexes into `run.summaries`.
+fn explain_late_requests(run: &RunHistory, late_requests: &[usize], verdict: &mut Verdict) {
+    let (history, bus_rates) = (ExcessHistory::new(run.workload), list_bus_rates(run.workload));
+    let [excuses_by_sharers, excuses] = [history.apply_sharer_losses(&bus_rates), bus_rates]
+        .map(|rates| ExcuseFinder::new(run, rates).find_excuses(late_requests));
+    let mut excesses = Vec::new();
+    for index in late_requests {
+        let excuse = excuses.get(index);
+        match excuse {
+            Some(Excuse::LostRadio(_) | Excuse::SlowedLink(_)) => verdict.slow_link_count += 1,
+            Some(Excuse::FullChannel(..)) => verdict.full_channel_count += 1,
+            None => verdict.lost_sharers_count += u64::from(excuses_by_sharers.contains_key(index)),
+        }
+        let RequestSummary { start_s, due_s, phone, .. } = run.summaries[*index];
+        excesses.push(history.describe_excess(start_s, due_s, &run.cells[phone]).or(excuse.map(Excuse::to_string)));
+    }
+    verdict.envelope_excess = excesses.into_iter().reduce(|first, other| other.and(first)).flatten();
 }
 
 /// Returns the periods in which each phone is paused. A crash also ends a pause.

@@ -1,8 +1,10 @@
 //! What the checks have found out about each request.
 
+use std::ops::Range;
+
 use xorcast_proto::{CellId, Rendition};
 
-use crate::RequestRecord;
+use crate::{Outcome, RequestRecord, Workload};
 
 /// One request or play with its record and the checker's classification.
 #[derive(Clone, Copy)]
@@ -31,6 +33,16 @@ pub(crate) struct RequestSummary<'a> {
 }
 
 impl RequestSummary<'_> {
+    /// Returns the time from the planner's acceptance to the end. It is empty for a request that was not accepted.
+    pub(super) fn get_open_period(&self, workload: &Workload) -> Range<f64> {
+        let Some(decided_s) = self.record.decided_at_s.filter(|_| self.record.outcome != Outcome::Refused) else {
+            return 0.0..0.0;
+        };
+        // The record has the time at which the phone has learned of the acceptance.
+        let accepted_s = self.start_s.max(decided_s - workload.get_round_trip_s(self.phone));
+        accepted_s..self.record.finished_at_s.unwrap_or(f64::INFINITY)
+    }
+
     pub fn is_played(&self) -> bool {
         self.startup_s.is_some()
     }

@@ -38,9 +38,12 @@ impl Event {
             PhoneCorrupt { share, .. } => ("phone_corrupt", None, None, Some(share.to_string())),
             PhoneMalicious { .. } => ("phone_malicious", None, None, None),
             PhoneLoss { loss, .. } => ("phone_loss", None, None, Some(loss.to_string())),
+            LinkRate { mbit_s, .. } => ("link_rate", None, None, Some(mbit_s.to_string())),
             Republish { clip } => ("republish", Some(clip), None, None),
             BusLoss { cell, loss } => ("bus_loss", None, cell, Some(loss.to_string())),
             BusRate { cell, mbit_s } => ("bus_rate", None, cell, Some(mbit_s.to_string())),
+            BusPause { cell } => ("bus_pause", None, cell, None),
+            BusResume { cell } => ("bus_resume", None, cell, None),
             ChannelRate { mbit_s, .. } => ("channel_rate", None, None, Some(mbit_s.to_string())),
             CoordinatorCrash { target } => ("coordinator_crash", None, None, format_target(target)),
             CoordinatorPause { target } => ("coordinator_pause", None, None, format_target(target)),
@@ -120,6 +123,7 @@ impl EventParser<'_> {
         };
         let parse_cells = || parse_cell(row, "cell", self.scenario);
         let parse_share = || parse_in_range(row, "value", 0.0, 1.0);
+        let parse_link_rate = || parse_in_range(row, "value", LINK_MBIT_S_RANGE.0, LINK_MBIT_S_RANGE.1);
         let value = row.get_text("value");
         let parse_target = || match value.to_ascii_lowercase().as_str() {
             "leader" => Ok(ReplicaTarget::Leader),
@@ -151,13 +155,13 @@ impl EventParser<'_> {
             "phone_corrupt" => PhoneCorrupt { phone: parse_phone()?, share: parse_share()? },
             "phone_malicious" => PhoneMalicious { phone: parse_phone()? },
             "phone_loss" => PhoneLoss { phone: parse_phone()?, loss: parse_share()? },
+            "link_rate" => LinkRate { phone: parse_phone()?, mbit_s: parse_link_rate()? },
             "republish" => Republish { clip: parse_clip()? },
             "bus_loss" => BusLoss { cell: parse_cells()?, loss: parse_share()? },
             "bus_rate" => BusRate { cell: parse_cells()?, mbit_s: parse_in_range(row, "value", 0.0, MAX_MBIT_S)? },
-            "channel_rate" => ChannelRate {
-                channel: parse_channel(row, "cell")?,
-                mbit_s: parse_in_range(row, "value", LINK_MBIT_S_RANGE.0, LINK_MBIT_S_RANGE.1)?,
-            },
+            "bus_pause" => BusPause { cell: parse_cells()? },
+            "bus_resume" => BusResume { cell: parse_cells()? },
+            "channel_rate" => ChannelRate { channel: parse_channel(row, "cell")?, mbit_s: parse_link_rate()? },
             "coordinator_crash" => CoordinatorCrash { target: parse_target()? },
             "coordinator_pause" => CoordinatorPause { target: parse_target()? },
             "coordinator_recover" if value.is_empty() => CoordinatorRecover { is_wiped: false },

@@ -9,8 +9,8 @@ use xorcast_proto::CellId;
 
 use super::{Generator, round_time};
 use crate::EventKind::{
-    BusLoss, BusRate, CoordinatorCrash, CoordinatorHeal, CoordinatorPartition, CoordinatorPause, CoordinatorRecover,
-    Move, OriginCrash, OriginRecover, PhoneCrash, PhoneRestart,
+    BusLoss, BusPause, BusRate, BusResume, CoordinatorCrash, CoordinatorHeal, CoordinatorPartition, CoordinatorPause,
+    CoordinatorRecover, Move, OriginCrash, OriginRecover, PhoneCrash, PhoneRestart,
 };
 use crate::PartitionDirection::{Both, Inbound, Outbound};
 use crate::ReplicaTarget::{Follower, Index, Leader};
@@ -61,6 +61,8 @@ pub enum FaultKind {
     CellOutage,
     /// Like `CellOutage`, in the cells that requested the most bytes within the last deadline.
     BusiestCellOutage,
+    /// The radios of the tolerated number of cells stop answering.
+    CellPause,
     /// The tolerated number of cells fall to a quarter of their rate.
     CellSlowdown,
     /// The tolerated number of cells lose half of their frames.
@@ -107,7 +109,12 @@ impl FaultKind {
     pub(super) fn is_cell_fault(self) -> bool {
         matches!(
             self,
-            Self::CellOutage | Self::BusiestCellOutage | Self::CellSlowdown | Self::CellInterference | Self::CellOptOut
+            Self::CellOutage
+                | Self::BusiestCellOutage
+                | Self::CellPause
+                | Self::CellSlowdown
+                | Self::CellInterference
+                | Self::CellOptOut
         )
     }
 
@@ -200,6 +207,13 @@ impl Generator<'_> {
             FaultKind::MassOptOut => return self.force_opt_outs(scenario.tolerated_sharer_loss, &cells, period),
             FaultKind::CellOptOut | FaultKind::TotalOptOut => return self.force_opt_outs(1.0, &cells, period),
             FaultKind::CellOutage | FaultKind::TotalOutage => return self.reduce_bus_rate(0.0, &cells, period),
+            FaultKind::CellPause => {
+                for cell in cells.into_iter().map(Some) {
+                    self.add_event(period.start, BusPause { cell });
+                    self.add_event(period.end, BusResume { cell });
+                }
+                return;
+            }
             FaultKind::CellInterference => {
                 for cell in cells.into_iter().map(Some) {
                     self.add_event(period.start, BusLoss { cell, loss: 0.5 });

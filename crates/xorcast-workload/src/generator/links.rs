@@ -1,6 +1,8 @@
-//! The rate and the round trip of each phone's link. The stage changes no event.
+//! The rate and the round trip of each phone's link. These stages change no other event.
 
 use super::{Generator, round_time};
+use crate::EventKind;
+use crate::scenario::LINK_MBIT_S_RANGE;
 
 /// Limits on a drawn rate, in Mbit/s.
 const DRAWN_MBIT_S_RANGE: (f64, f64) = (0.1, 2000.0);
@@ -23,6 +25,22 @@ impl Generator<'_> {
                 let mbit_s = round_time(mbit_s.clamp(DRAWN_MBIT_S_RANGE.0, DRAWN_MBIT_S_RANGE.1));
                 ((options.link_mbit_s > 0.0).then_some(mbit_s), (options.link_rtt_ms > 0.0).then_some(rtt_ms))
             };
+        }
+    }
+
+    /// Slows the link of `slowed_link_share` of the requesters, between their first request and its deadline.
+    pub(super) fn add_link_slowdowns(&mut self) {
+        let options = self.options;
+        self.sort_events();
+        let mut is_visited = vec![false; self.workload.phones.len()];
+        for (request_s, phone, _) in Vec::from_iter(self.workload.list_requests()) {
+            let is_first = !std::mem::replace(&mut is_visited[phone], true);
+            let time_s = self.draw_uniform(request_s, request_s + options.deadline_s);
+            let is_slowed = self.draw_bool(options.slowed_link_share);
+            if let Some(mbit_s) = self.workload.phones[phone].link_mbit_s.filter(|_| is_first && is_slowed) {
+                let mbit_s = round_time(mbit_s * options.slowed_link_factor).clamp(LINK_MBIT_S_RANGE.0, mbit_s);
+                self.add_event(time_s, EventKind::LinkRate { phone, mbit_s });
+            }
         }
     }
 }

@@ -107,6 +107,7 @@ pub fn generate_workload(options: &GeneratorOptions) -> Result<Workload, Workloa
         Generator::add_links,
         Generator::add_suspensions,
         Generator::add_channels,
+        Generator::add_link_slowdowns,
     ] {
         generator.rng = seeds.fork();
         run_stage(&mut generator);

@@ -214,6 +214,12 @@ pub struct GeneratorOptions {
     /// Round trip of the slow links
     #[arg(long, help_heading = "Links")]
     pub slow_link_rtt_ms: f64,
+    /// Share of the requesters whose limited link slows for good, between their first request and its deadline
+    #[arg(long, help_heading = "Links")]
+    pub slowed_link_share: f64,
+    /// Share of its rate that such a link keeps
+    #[arg(long, help_heading = "Links")]
+    pub slowed_link_factor: f64,
     /// Ticketed phones on each Wi-Fi channel, in the order of their cells; 0 for no channels
     #[arg(long, help_heading = "Channels")]
     pub channel_size: u32,
@@ -347,6 +353,8 @@ impl GeneratorOptions {
             ("--slow-link-share", self.slow_link_share, 0.0, 1.0),
             ("--slow-link-mbit-s", self.slow_link_mbit_s, LINK_MBIT_S_RANGE.0, LINK_MBIT_S_RANGE.1),
             ("--slow-link-rtt-ms", self.slow_link_rtt_ms, LINK_RTT_MS_RANGE.0, LINK_RTT_MS_RANGE.1),
+            ("--slowed-link-share", self.slowed_link_share, 0.0, 1.0),
+            ("--slowed-link-factor", self.slowed_link_factor, 0.0, 1.0),
             ("--channel-mbit-s", self.channel_mbit_s, LINK_MBIT_S_RANGE.0, LINK_MBIT_S_RANGE.1),
             ("--cellular-share", self.cellular_share, 0.0, 1.0),
             ("--unknown-channel-share", self.unknown_channel_share, 0.0, 1.0),

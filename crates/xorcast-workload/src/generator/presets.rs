@@ -49,6 +49,12 @@ pub enum Preset {
     RandomLinks,
     /// Like random, on shared Wi-Fi channels with roaming, two origins, and in most seeds no radio
     RandomChannels,
+    /// Like random-channels, with the unequal links of crowd
+    RandomChannelLinks,
+    /// Like random-links, with radios that stop answering instead of the fault of sharers or cells, and with moves
+    RandomRadioPauses,
+    /// Like random-links, with limited links that slow down after a request
+    RandomLinkSlowdowns,
 }
 
 impl GeneratorOptions {
@@ -120,6 +126,8 @@ impl GeneratorOptions {
         slow_link_share: 0.0,
         slow_link_mbit_s: 0.5,
         slow_link_rtt_ms: 1000.0,
+        slowed_link_share: 0.0,
+        slowed_link_factor: 0.25,
         wifi_cell_count: 0,
         channel_size: 0,
         channel_mbit_s: 100.0,
@@ -221,6 +229,12 @@ impl GeneratorOptions {
             }
             Preset::RandomLinks => self.apply_preset(Preset::Random).draw_links(),
             Preset::RandomChannels => self.apply_preset(Preset::Random).remove_links().draw_channels(),
+            Preset::RandomChannelLinks => {
+                let Self { link_mbit_s, link_rtt_ms, .. } = Self::from_preset(Preset::Crowd);
+                Self { link_mbit_s, link_rtt_ms, ..self.apply_preset(Preset::RandomChannels) }
+            }
+            Preset::RandomRadioPauses => self.apply_preset(Preset::RandomLinks).draw_radio_pauses(),
+            Preset::RandomLinkSlowdowns => self.apply_preset(Preset::RandomLinks).draw_link_slowdowns(),
             Preset::RandomPauses => Self::draw_pause_schedule(self.seed).draw_conditions(),
             Preset::RandomUnplaced => Self::draw_unplaced_venue(self.seed).draw_conditions(),
             Preset::RandomCombinations => Self::draw_combination(self.seed).draw_conditions(),

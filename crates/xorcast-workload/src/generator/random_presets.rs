@@ -162,6 +162,31 @@ impl GeneratorOptions {
         }
     }
 
+    /// Replaces the fault of sharers, cells or moves by a pause of radios, during which phones move in ordinary numbers.
+    pub(super) fn draw_radio_pauses(mut self) -> Self {
+        let rng = &mut self.create_variant_rng();
+        for fault in self.faults.iter_mut().filter(|fault| !FaultKind::SERVER_FAULTS.contains(&fault.kind)) {
+            fault.kind = FaultKind::CellPause;
+        }
+        Self { moving_share: choose_value(rng, &[0.0, 0.1, 0.2]), ..self }
+    }
+
+    /// Gives every link a limit, and slows some of them.
+    pub(super) fn draw_link_slowdowns(self) -> Self {
+        let rng = &mut self.create_variant_rng();
+        Self {
+            link_mbit_s: choose_value(rng, &[5.0, 40.0]),
+            slowed_link_share: choose_value(rng, &[0.05, 0.3]),
+            slowed_link_factor: choose_value(rng, &[0.7, 0.25, 0.05]),
+            ..self
+        }
+    }
+
+    /// Returns a random stream that is separate from those of the venue, its stalls, links, plays and channels.
+    fn create_variant_rng(&self) -> Rng {
+        Rng::with_seed(!self.seed).fork().fork().fork().fork().fork()
+    }
+
     /// Completes a venue of the families with explicit cell sizes.
     fn draw_phones_and_faults(self, cell_sizes: Vec<u32>, clip_size_ranges: &[(f64, f64)], rng: &mut Rng) -> Self {
         let (min_clip_mb, max_clip_mb) = choose_value(rng, clip_size_ranges);
