@@ -1,7 +1,9 @@
 //! Service on shared Wi-Fi channels, without a radio.
 
+mod late_workloads;
 mod lateness;
 
+use late_workloads::define_late_workloads;
 use lateness::check_lateness;
 use rayon::prelude::*;
 use xorcast_proto::{CellId, ChannelId};
@@ -172,11 +174,14 @@ fn backlog_of_a_saturated_origin_is_served_in_time() {
     assert!(report.has_passed(), "{report}");
 }
 
-#[test]
-#[should_panic(expected = "known bug: late at a saturated origin")]
-fn saturated_origin_makes_no_request_late_on_a_channel() {
-    let has_failed = [46015, 46056, 46135, 46142]
-        .into_par_iter()
-        .any(|seed| check_lateness(&simulate_schedule(&build_saturated_origin(seed)).unwrap()));
-    assert!(!has_failed, "known bug: late at a saturated origin");
+fn generate_saturated_origin(seed: u64) -> Workload {
+    generate_workload(&build_saturated_origin(seed)).unwrap().apply_scale(DEFAULT_SCALE).unwrap()
+}
+
+define_late_workloads! {
+    "known bug: late at a saturated origin",
+    saturated_origin_makes_no_request_late_on_a_channel_46015: generate_saturated_origin(46015),
+    saturated_origin_makes_no_request_late_on_a_channel_46056: generate_saturated_origin(46056),
+    saturated_origin_makes_no_request_late_on_a_channel_46135: generate_saturated_origin(46135),
+    saturated_origin_makes_no_request_late_on_a_channel_46142: generate_saturated_origin(46142),
 }

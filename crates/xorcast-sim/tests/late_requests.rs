@@ -1,6 +1,8 @@
 //! Workloads that have had late requests within the envelope. Those that are fixed reserve for no cell outage,
 //! which would hide them. Each floor only rules out keeping the promises by refusing.
 
+mod late_workloads;
+mod lateness;
 mod support;
 
 use rayon::prelude::*;
@@ -8,9 +10,8 @@ use xorcast_proto::Scheme;
 use xorcast_sim::simulate_without_files;
 use xorcast_workload::{DEFAULT_SCALE, Promise, Workload};
 
+use self::late_workloads::define_late_workloads;
 use self::support::{SEED_COUNT, assert_promises_and_share, compute_mean};
-
-const SMALL_CELL_SEEDS: [u64; 4] = [60120, 300115, 409087, 409162];
 
 fn load_workload(name: &str, overrides: &[String]) -> Workload {
     let directory = format!("{}/tests/workloads/traced/{name}", env!("CARGO_MANIFEST_DIR"));
@@ -75,12 +76,19 @@ fn small_cell_with_a_long_turnaround_serves_its_floor_at_its_own_cap() {
     assert_promises_and_share(&workload, Scheme::Coded, SEED_COUNT, 0.35, 409087);
 }
 
+define_late_workloads! {
+    "known bug: a small cell loses more than its share of the sharers",
+    small_cell_that_loses_more_than_its_share_of_the_sharers_makes_no_request_late_60120:
+        load_workload("small-cell-60120", &[]),
+    small_cell_that_loses_more_than_its_share_of_the_sharers_makes_no_request_late_409087:
+        load_workload("small-cell-409087", &[]),
+    small_cell_that_loses_more_than_its_share_of_the_sharers_makes_no_request_late_409162:
+        load_workload("small-cell-409162", &[]),
+}
+
 #[test]
-#[should_panic(expected = "known bug: a small cell")]
-fn small_cell_that_loses_more_than_its_share_of_the_sharers_makes_no_request_late() {
-    let is_late = |seed: &u64| has_late_request(&load_workload(&format!("small-cell-{seed}"), &[]));
-    let late_seeds: Vec<_> = SMALL_CELL_SEEDS.into_par_iter().filter(is_late).collect();
-    assert!(late_seeds.is_empty(), "known bug: a small cell has late requests with the seeds {late_seeds:?}");
+fn small_cell_with_a_slow_origin_makes_no_request_late() {
+    assert!(!has_late_request(&load_workload("small-cell-300115", &[])));
 }
 
 /// Both cells lose less than 85% of their forecast sharers.
@@ -92,24 +100,18 @@ fn small_cell_has_no_late_request_if_its_sharer_loss_is_tolerated() {
     });
 }
 
-#[test]
-#[should_panic(expected = "known bug: a small cell")]
-fn small_cell_with_more_opt_outs_than_tolerated_makes_no_request_late() {
-    let is_late = |name| has_late_request(&load_workload(name, &[]));
-    let has_failed = ["small-cell-4000302", "small-cell-12001213"].into_par_iter().any(is_late);
-    assert!(!has_failed, "known bug: a small cell has late requests after opt-outs beyond tolerated_sharer_loss");
+define_late_workloads! {
+    "known bug: a small cell has late requests after opt-outs beyond tolerated_sharer_loss",
+    small_cell_with_more_opt_outs_than_tolerated_makes_no_request_late_4000302:
+        load_workload("small-cell-4000302", &[]),
+    small_cell_with_more_opt_outs_than_tolerated_makes_no_request_late_12001213:
+        load_workload("small-cell-12001213", &[]),
 }
 
-/// journal/bugs/stalls-with-tolerated-sharer-loss.md
-#[test]
-#[should_panic(expected = "known bug: stalls with a sharer loss at its limit")]
-fn stalls_with_a_sharer_loss_at_its_limit_make_no_request_late() {
-    let is_late = (0..8).into_par_iter().any(|offset| {
-        let mut workload = load_workload("stalls-and-loss-14200999", &[]);
-        workload.scenario.seed += offset;
-        has_late_request(&workload)
-    });
-    assert!(!is_late, "known bug: stalls with a sharer loss at its limit make requests late");
+// journal/bugs/stalls-with-tolerated-sharer-loss.md
+define_late_workloads! {
+    "known bug: stalls with a sharer loss at its limit",
+    stalls_with_a_sharer_loss_at_its_limit_make_no_request_late: load_workload("stalls-and-loss-14200999", &[]),
 }
 
 #[test]
