@@ -34,6 +34,8 @@ fn every_event_survives_saving_and_loading() {
         low_rendition_ratio: 0.125,
         warm_up_s: 60.0,
         clip_mbit_s: 8.0,
+        link_mbit_s: 40.0,
+        slowed_link_share: 0.5,
         faults: FaultKind::value_variants().iter().map(|&kind| kind.into()).collect(),
         ..GeneratorOptions::from_preset(Preset::Mixed)
     };
@@ -41,7 +43,7 @@ fn every_event_survives_saving_and_loading() {
     workload.save(directory.path()).unwrap();
     let text = std::fs::read_to_string(directory.path().join("events.csv")).unwrap();
     let event_names: BTreeSet<_> = text.lines().skip(1).map(|line| line.split(',').nth(1)).collect();
-    assert_eq!(event_names.len(), 24, "{event_names:?}");
+    assert_eq!(event_names.len(), 27, "{event_names:?}");
     assert_eq!(Workload::load(directory.path(), &[], 1).unwrap(), workload);
 }
 
@@ -74,6 +76,7 @@ fn spaces_belong_to_clip_ids_only_if_the_files_agree_on_them() {
 fn invalid_input_is_rejected_with_its_cause() {
     let total_bytes: u64 = generate_preset(Preset::Demo, &[]).clips.iter().map(|clip| clip.size_bytes).sum();
     for (file_name, line, expected) in [
+        ("events.csv", "99,link_rate,1,,,5\n", "link_rate needs a link_mbit_s in phones.csv"),
         ("clips.csv", format!("Total,{total_bytes},1,\n").as_str(), "line 122: \"Total\" is a totals row"),
         ("clips.csv", "a\tb,1,1,\n", "without control characters"),
         ("scenario.toml", "bus_mbit = 1\n", "unknown field `bus_mbit`"),
