@@ -24,7 +24,7 @@ async fn other_content_does_not_replace_a_clip() -> Result<()> {
     for name in ["noise.mp4", "noise.jpg", "page.mp4"] {
         editor.write_file(name, &format!("<html>{name}"))?;
     }
-    editor.run_line("publish save.mp4 noise.mp4").await?;
+    editor.run_line("publish save.mp4 noise.mp4 --allow-type-change").await?;
     // The released command stated no type.
     let content = fs::read(editor.get_path("save.mp4"))?.into();
     editor
