@@ -9,9 +9,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Command, CommandError, CommandLevel, MAX_CLIP_COUNT};
 
-/// The state must not name an erased phone, so this many targets stand for all phones.
-const ERASURE_BUCKET_COUNT: u64 = 256;
-
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct WriteRevisions {
     pub(super) latest: u64,
@@ -35,7 +32,8 @@ enum Target {
     CellForecasts,
     /// A clip's forecast weight. A forecast overrides nothing else of the clip.
     Weight(String),
-    ErasureBucket(u64),
+    /// One byte of the hash of a phone's ID, because the state must not name an erased phone.
+    ErasureBucket(u8),
 }
 
 impl WriteRevisions {
@@ -124,7 +122,9 @@ fn list_recorded_targets(command: &Command, level: CommandLevel) -> Vec<Target> 
         Command::RevokeToken { .. } => vec![Target::TokenRenewal],
         _ if level < CommandLevel::VERSION_0_6 => list_targets(command),
         Command::SetForecast(clips) => clips.iter().map(|clip| create_weight_target(&clip.clip_id)).collect(),
-        Command::ErasePhone(phone) => vec![Target::ErasureBucket(phone.0 % ERASURE_BUCKET_COUNT)],
+        Command::ErasePhone(phone) => {
+            vec![Target::ErasureBucket(xorcast_coding::hash_bytes(&phone.0.to_le_bytes())[0])]
+        }
         _ => list_targets(command),
     }
 }

@@ -296,6 +296,17 @@ fn repeated_or_delayed_erasure_keeps_a_later_enrolment() {
 }
 
 #[test]
+fn erasures_of_ids_with_equal_low_bits_rarely_conflict() {
+    let mut state = create_current_state();
+    let erasures = Vec::from_iter(
+        (1..=16).map(|index| create_write(&state, Default::default(), Command::ErasePhone(PhoneId(index << 22)))),
+    );
+    let responses = Vec::from_iter(erasures.iter().map(|erasure| state.apply(erasure)));
+    // The expected count is 0.5.
+    assert!(responses.iter().filter(|&response| is_conflict(response.clone())).count() <= 3, "{responses:?}");
+}
+
+#[test]
 fn repeated_revocation_does_not_suspend_a_resumed_renewal() {
     let mut state = create_current_state();
     let revocation = Command::RevokeToken { token_id: 7, kept_token_ids: vec![], keeps_phone_tokens: false };
