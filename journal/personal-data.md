@@ -19,8 +19,8 @@ because the tokens of `init` are unlisted, and "not a staff token" would have le
 
 None of the others was built. The handler commits the erasure twice, 1.5 s apart, because a connected phone can enrol until its revocation has closed the connection.
 
-**The marker alone was not enough.** An erasure that finds no record, or another one than an earlier history has, [was not repeated](bugs/undone-restore-ignores-running-origins.md). So it also revokes a *tag*: a hash of the phone's ID
-with the key of the viewers' hashes, which is in no log or backup, and which a rotation keeps. A restore erases the phones whose tags are new to it. The marker stays for a fan who returns and is erased again.
+**The marker alone was not enough.** An erasure that finds no record, or another one than an earlier history has, [was not repeated](bugs/undone-restore-ignores-running-origins.md). So it also revokes a *tag*: a hash of the phone's ID and of the number of its earlier erasures,
+with the key of the viewers' hashes, which is in no log or backup, and which a rotation keeps. A restore erases the phones whose tags are new to it. The marker stays for erasures by 0.5.0. The first version [had no such number](bugs/repeated-erasure-misses-or-hits-returned-fan.md).
 Keeping the discarded records in the restored state would have needed no key, but would have brought back the IDs of phones that were erased before an origin returned.
 
 **Retention counts days of operation.** A comparison of timestamps would let one wrong clock drop every record. `BeginDay` adds one day however far the clock has moved.

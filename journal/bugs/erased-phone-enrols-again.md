@@ -6,7 +6,7 @@ A model reviewer listed both limits of the erasure as bugs. It revoked only the 
 
 **Cause.** The state did not know whose a token is, and an enrolment did not name its token.
 
-**Fix.** The request for a phone's token records the phone, and an erasure revokes all of those. An enrolment commits only while its connection's token is valid. Both need command level 2, so the handler still commits its erasure twice.
+**Fix.** The request for a phone's token records the phone, and an erasure revokes all of those. An enrolment commits only while its connection's token is valid. Both need command level 2. Below it, the handler still waits 1.5 s for its second commit.
 
 | Rejected, without being built | Why |
 | --- | --- |

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use xorcast_proto::{PhoneId, RequestId, Timestamp};
 
@@ -27,6 +27,9 @@ pub(super) struct Retention {
     day_started_at: Option<Timestamp>,
     /// The ID of each record, which is that of its first token, and the `day` of the phone's latest connection.
     records: FxHashMap<PhoneId, (u64, u32)>,
+    /// The phones that have connected with another token since the log last could lose writes.
+    #[serde(default, skip_serializing_if = "FxHashSet::is_empty")]
+    returned_phones: FxHashSet<PhoneId>,
 }
 
 impl VenueState {
@@ -67,6 +70,12 @@ impl VenueState {
 
     /// Call it before the attendance has `token_id`.
     pub(super) fn renew_record(&mut self, now: Timestamp, phone: PhoneId, token_id: u64) {
+        if self.command_level >= CommandLevel::VERSION_0_6
+            && self.can_lack_writes()
+            && self.attendance.get_token_id(phone) != Some(token_id)
+        {
+            self.retention.returned_phones.insert(phone);
+        }
         self.retention.day_started_at.get_or_insert(now);
         self.retention.records.insert(phone, (self.get_record_id(phone).unwrap_or(token_id), self.retention.day));
     }
@@ -89,21 +98,48 @@ impl VenueState {
         self.remove_phones(&[phone].into());
     }
 
-    /// Returns the commands that remove the records of the phones for which `is_erased` holds. They revoke no token of
-    /// a phone that has connected, because the fan can have returned with a new one, and the erasure's own revocations cover the others.
-    pub fn list_erasure_commands(&self, is_erased: impl Fn(PhoneId) -> bool) -> Vec<Command> {
+    /// Call it when later writes can have been lost. Their erasures are later than every present record.
+    pub fn clear_returned_phones(&mut self) {
+        self.retention.returned_phones.clear();
+    }
+
+    /// Returns whether `phone` has connected after every lost erasure, with a token that is still valid.
+    fn has_returned(&self, phone: PhoneId, is_revoked: impl Fn(&u64) -> bool) -> bool {
+        self.retention.returned_phones.contains(&phone)
+            && self.attendance.get_token_id(phone).is_some_and(|token_id| !is_revoked(&token_id))
+    }
+
+    /// Returns the commands that repeat the lost erasures of the phones for which `is_erased` holds, except for fans who
+    /// have returned since. `is_lost_revocation` holds for the revocations that were lost with them.
+    pub fn list_erasure_commands(
+        &self,
+        is_erased: impl Fn(PhoneId) -> bool,
+        is_lost_revocation: impl Fn(&u64) -> bool,
+    ) -> Vec<Command> {
+        let is_revoked = |id: &u64| is_lost_revocation(id) || self.revoked_token_ids.contains(id);
         let mut phones = BTreeSet::from_iter(self.phones.entries.keys().chain(self.retention.records.keys()).copied());
-        phones.extend(self.issued_tokens.list_phone_tokens().map(|(_, phone)| phone));
-        let mut commands = Vec::new();
-        let mut markers = Vec::new();
-        for phone in phones.into_iter().filter(|&phone| is_erased(phone)) {
-            match self.get_record_id(phone) {
-                Some(record_id) => markers.push(record_id ^ ERASURE_MASK),
-                None => commands.push(Command::ErasePhone(phone)),
+        let mut token_holders = FxHashSet::default();
+        for (token_id, phone) in self.issued_tokens.list_phone_tokens() {
+            phones.insert(phone);
+            if !is_revoked(&token_id) {
+                token_holders.insert(phone);
             }
         }
-        if !markers.is_empty() {
-            commands.push(Command::AddRevocations(markers));
+        let mut commands = Vec::new();
+        let mut revoked_ids = Vec::new();
+        for phone in phones.into_iter().filter(|&phone| is_erased(phone) && !self.has_returned(phone, is_revoked)) {
+            match self.get_record_id(phone).map(|record_id| record_id ^ ERASURE_MASK) {
+                // Unlike `ErasePhone`, a new marker revokes no token that the fan has got since.
+                Some(marker) if !self.revoked_token_ids.contains(&marker) => {
+                    revoked_ids.push(marker);
+                    revoked_ids.extend(self.attendance.get_token_id(phone).filter(is_revoked));
+                }
+                None if token_holders.contains(&phone) => {}
+                _ => commands.push(Command::ErasePhone(phone)),
+            }
+        }
+        if !revoked_ids.is_empty() {
+            commands.push(Command::AddRevocations(revoked_ids));
         }
         commands
     }
@@ -114,7 +150,8 @@ impl VenueState {
         let phones = self.phones.entries.keys().chain(self.retention.records.keys()).copied();
         let is_erased =
             |&phone: &PhoneId| self.get_record_id(phone).is_some_and(|id| new_ids.remove(&(id ^ ERASURE_MASK)));
-        let erased_phones: BTreeSet<_> = phones.filter(is_erased).collect();
+        let mut erased_phones: BTreeSet<_> = phones.filter(is_erased).collect();
+        erased_phones.retain(|&phone| !self.has_returned(phone, |id| self.revoked_token_ids.contains(id)));
         self.suspend_renewal_for(&Vec::from_iter(new_ids));
         self.remove_phones(&erased_phones);
     }
@@ -136,6 +173,7 @@ impl VenueState {
             self.phones.remove_phone(phone);
             self.attendance.remove_phone(phone);
             self.retention.records.remove(&phone);
+            self.retention.returned_phones.remove(&phone);
         }
         self.remove_unowned_requests();
         if !phones.is_empty() {

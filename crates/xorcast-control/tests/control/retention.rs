@@ -119,3 +119,41 @@ fn id_of_a_phone_that_never_connects_is_kept_for_180_days() {
         assert_eq!(has_fan_id(&state), is_kept, "{day}");
     }
 }
+
+/// journal/bugs/repeated-erasure-misses-or-hits-returned-fan.md
+#[test]
+fn late_erasure_keeps_a_fan_who_has_returned_with_a_valid_token() {
+    for (has_old_record, token_id) in [(false, 12), (true, 12), (true, 10), (true, 11)] {
+        let mut state = VenueState::default();
+        state.apply(&Command::RaiseCommandLevel(CommandLevel::VERSION_0_6));
+        if has_old_record {
+            connect_phone(&mut state, FAN, 10);
+        }
+        let mut lost_state = state.clone();
+        connect_phone(&mut lost_state, FAN, 11);
+        lost_state.apply(&Command::ErasePhone(FAN));
+        state.apply(&Command::Restore { restored_at: Timestamp(1), now: Timestamp(1) });
+        connect_phone(&mut state, FAN, token_id);
+
+        let lost_ids = lost_state.get_revoked_token_ids();
+        let mut commands = state.list_erasure_commands(|phone| phone == FAN, |id| lost_ids.contains(id));
+        commands.push(Command::AddRevocations(lost_ids.iter().copied().collect()));
+        commands.iter().for_each(|command| _ = state.apply(command));
+        assert_eq!(has_fan_id(&state), token_id == 12, "{has_old_record}, {token_id}");
+    }
+}
+
+#[test]
+fn late_erasure_revokes_no_later_token_and_removes_a_record_whose_marker_is_known() {
+    let mut state = VenueState::default();
+    state.apply(&Command::RecordPhoneTokenRequest { token_id: 20, phone: OTHER_FAN, now: Timestamp(0) });
+    for token_id in [10, 11] {
+        connect_phone(&mut state, FAN, token_id);
+    }
+    state.apply(&Command::ErasePhone(FAN));
+    connect_phone(&mut state, FAN, 10);
+    for command in state.list_erasure_commands(|_| true, |_| false) {
+        state.apply(&command);
+    }
+    assert!(!has_fan_id(&state) && !state.get_revoked_token_ids().contains(&20));
+}

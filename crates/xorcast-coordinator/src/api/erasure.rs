@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{Path, State};
 use xorcast_api::Erasure;
-use xorcast_control::Command;
+use xorcast_control::{Command, CommandLevel};
 use xorcast_proto::PhoneId;
 
 use super::committer::Committer;
@@ -29,14 +29,19 @@ pub async fn erase_phone(
         // The first attempt can have ended before its second commit. A record with a valid token is a later one.
         true => context.venue.read_state().has_record_without_token(phone),
     };
-    wait_for_commit(context.proposer.commit_command(&build_tag_command(&context.secrets, phone))).await?;
     committer.commit_command(Command::ErasePhone(phone)).await?;
+    // A repeated request adds another tag, because its first attempt can have ended before this commit.
+    let tag_command = build_tag_command(&context.secrets, &context.venue.read_state(), phone);
+    wait_for_commit(context.proposer.commit_command(&tag_command)).await?;
     committer.begin_next_write();
     if committer.is_repeated() {
         return Ok(Json(Erasure { had_record: true }));
     }
     if had_record {
-        tokio::time::sleep(DISCONNECTION_DELAY).await;
+        // From command level 2, an enrolment needs a valid token. The second write then only records `had_record`.
+        if *context.venue.command_level.lock() < CommandLevel::VERSION_0_6 {
+            tokio::time::sleep(DISCONNECTION_DELAY).await;
+        }
         committer.commit_command(Command::ErasePhone(phone)).await?;
     }
     Ok(Json(Erasure { had_record }))

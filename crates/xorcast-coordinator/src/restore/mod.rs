@@ -121,6 +121,7 @@ impl RestorePlan {
             config.revision = (config.revision + 1).max(get_timestamp().0 / 1_000_000);
         }
         log.application.update_state(|state| {
+            state.clear_returned_phones();
             for other in sources.iter().map(|source| &source.log).chain(&backup) {
                 keep_final_writes(state, &other.application.read_state(), &options.secrets);
                 state.skip_identifiers_of(&other.application.read_state());

@@ -84,3 +84,21 @@ async fn erasure_revokes_a_token_with_which_the_phone_has_not_connected() {
     )
     .await;
 }
+
+/// journal/bugs/repeated-erasure-misses-or-hits-returned-fan.md. The second erasure finds no record, so it has no marker.
+#[tokio::test]
+async fn restore_repeats_the_second_erasure_of_a_fan() {
+    super::restores::run_restore_script(
+        r#"
+        xorcast erase --phone-id 7; xorcast backup early.backup
+        xorcast token issue phone --phone-id 7 > phone.token
+        start_phone --no-radio; wait_until "call_api ${replica_urls[0]}/v1/phones/7"
+        xorcast readiness; stop_process $phone_pid; xorcast backup late.backup; wait_for_archives
+        restore_cluster 0 early.backup --accept-data-loss; confirm_restore placement
+        xorcast erase --phone-id 7 | grep 'no record'; wait_for_archives
+        restore_cluster 0 late.backup --accept-data-loss; confirm_restore placement
+        wait_until "call_api ${replica_urls[0]}/v1/phones/7 2>&1 | grep 404"
+        "#,
+    )
+    .await;
+}
