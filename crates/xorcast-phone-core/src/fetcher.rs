@@ -82,6 +82,8 @@ pub(crate) struct Fetch {
     failures: Option<(Timestamp, usize)>,
     /// Every origin has failed the fetch; the next attempt starts at `timeout_at`.
     is_delayed: bool,
+    /// False after a rejection, which can concern only this fetch, so that its origin's other responses do not recall it.
+    is_movable: bool,
     timeout_at: Timestamp,
 }
 
@@ -100,6 +102,7 @@ impl Fetch {
             received_count: 0,
             failures: None,
             is_delayed: false,
+            is_movable: true,
             timeout_at: Timestamp::default(),
         }
     }
@@ -213,9 +216,17 @@ impl Fetcher {
             let request = OriginRequest::ReportTransfer(TransferReport { channel, ..TransferReport::default() });
             outputs.push(Output::SendToOrigin { origin, request });
         }
+        self.fetches.iter_mut().for_each(|fetch| fetch.is_movable = true);
+        self.move_fetches(now, outputs);
+    }
+
+    /// Moves the open fetches to the preferred origin, because two origins would each send at the channel's full rate.
+    fn move_fetches(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {
+        let origin = self.preferred_origin;
         for index in 0..self.fetches.len() {
-            if self.fetches[index].origin != origin && !self.fetches[index].is_delayed {
-                self.fetches[index].cancel_attempts(|attempt| attempt.origin != origin, outputs);
+            let fetch = &mut self.fetches[index];
+            if fetch.origin != origin && !fetch.is_delayed && fetch.is_movable {
+                fetch.cancel_attempts(|attempt| attempt.origin != origin, outputs);
                 self.send_fetch(now, index, outputs);
             }
         }
@@ -347,6 +358,7 @@ impl Fetcher {
         // A stall of the phone looks like a silent origin. Two origins cannot keep one channel's order, so it returns.
         if !is_rejection && self.channel.is_some() && origin == self.list_origins()[0] {
             (self.preferred_origin, self.channel_origin_heard_at) = (origin, Some(now));
+            self.move_fetches(now, outputs);
         }
         let (mut answered_index, silence_timeout) = (None, self.get_silence_timeout(now));
         for (index, fetch) in self.fetches.iter_mut().enumerate() {
@@ -367,6 +379,7 @@ impl Fetcher {
         };
         let fetch = &mut self.fetches[index];
         if is_rejection {
+            fetch.is_movable = false;
             fetch.attempts.retain(|attempt| attempt.origin != origin);
             return fetch.is_open_at(origin).then_some(index);
         }

@@ -221,3 +221,23 @@ fn phone_returns_to_its_first_origin_after_its_idle_connection_has_closed() {
     fixture.apply_input(|phone, now, outputs| phone.handle_origin_disconnected(now, 1, outputs));
     assert_eq!(start_fetch(&mut fixture, 3), 0);
 }
+
+/// journal/bugs/two-origins-serve-one-channel.md
+#[test]
+fn open_fetch_returns_to_the_origin_of_its_channel() {
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 20));
+    fixture.apply_input(|phone, now, outputs| {
+        phone.enable_channels(now, true, outputs);
+        phone.set_channel(now, Some(ChannelId(7)), outputs);
+    });
+    fixture.start_download(1, &clip);
+    fixture.send_message(0, clip.build_fetch(5, Priority::Rescue, (25..35).collect()));
+    let first = fixture.take_fetch();
+    fixture.apply_input(|phone, now, outputs| phone.handle_origin_disconnected(now, first.origin, outputs));
+    let second = fixture.log.fetches[0].clone();
+    assert_ne!(second.origin, first.origin);
+    fixture.send_response(second.origin, clip.build_chunks(&second).remove(0));
+    fixture.send_response(first.origin, OriginResponse::Keepalive);
+    let open_fetches = Vec::from_iter(fixture.log.fetches.iter().map(|fetch| (fetch.origin, &fetch.query)));
+    assert_eq!(open_fetches, [(first.origin, &build_symbol_query(29..35))]);
+}
