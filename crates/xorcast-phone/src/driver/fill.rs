@@ -216,9 +216,7 @@ impl CacheWriter {
                 None => None,
             };
             let download = loop {
-                if grant.is_some() {
-                    client.set_channel(self.driver.update_delivery(|delivery, _, _| delivery.get_channel()));
-                }
+                client.set_channel(self.driver.update_delivery(|delivery, _, _| delivery.get_channel()));
                 let transfer = async {
                     if uses_cdn {
                         let hashes = batch.ranges.iter().map(|range| range.entry.encoding_hash);
