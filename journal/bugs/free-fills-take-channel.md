@@ -11,6 +11,8 @@ One second after `phase live`, a request of 9.7 s took 21 to 24 s, because the f
 
 Pacing an idle channel too would be simpler, and the tester's script expects it. But an app that only passes its ticket's channel also names that at home: 200 quotas of 1.5 GB would take 13 hours at half of 100 Mbit/s.
 
+The requests now take 5.7 and 9.6 s, as on an idle channel. The first script still exits with 1, for the unpaced idle channel.
+
 **Remainder.** Fills through a CDN, offline plays, and the free fills of apps of 0.5.0 name no channel.
 
 **Test.** `channels::free_fill_waits_for_the_fetches_of_its_channel_and_is_unpaced_on_an_idle_one` in xorcast-origin-core.

@@ -8,7 +8,6 @@ A model tester followed the runbook for a restart, and requests were refused as 
 | --- | --- | --- |
 | The operator's file is from before a growth from 1 to 3 replicas, and replica 2 is down | The command asked only the file's servers. `peering off` and `rehearse` did too | All three use the replicas' latest configuration |
 | A partition has just healed, and a replica still receives a snapshot of 50 MB | A replica counts as ready until it has lagged for 2 s | Every replica must have applied the highest index of the first survey in which all were ready |
-| A state of 50 MB has just been restored. The power then fails, and one replica stays down | The origins' archives were still empty | The leader must know each archive's position |
 
 The second script passed four of five runs after the fix. The failure was on an overloaded machine, and was not traced.
 

@@ -162,6 +162,16 @@ mod tests {
     use super::ConnectionClass::{Idle, Silent};
     use super::*;
 
+    /// See journal/bugs/displacement-starves-distant-phones.md.
+    #[test]
+    #[should_panic(expected = "the only handshake is evicted")]
+    fn handshake_of_a_distant_phone_outlasts_a_shortage_that_handshakes_have_not_caused() {
+        let (start, mut table) = (Instant::now(), Table::default());
+        table[ConnectionClass::Anonymous as usize].insert((start, 0), ());
+        let evicted_class = select_evicted_class(&table, Idle, start + Duration::from_secs(3));
+        assert_eq!(evicted_class, None, "the only handshake is evicted");
+    }
+
     #[test]
     fn late_hello_outlasts_idle_connections() {
         let start = Instant::now();

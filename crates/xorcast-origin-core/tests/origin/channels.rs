@@ -71,3 +71,21 @@ fn free_fill_waits_for_the_fetches_of_its_channel_and_is_unpaced_on_an_idle_one(
         }
     }
 }
+
+/// See journal/bugs/channel-stall-makes-requests-late.md. No byte is flushed or reported in the first 1.2 s.
+#[test]
+#[should_panic(expected = "bytes wait for the channel")]
+fn stalled_channel_gets_no_more_than_it_can_carry_afterwards() {
+    let config = OriginConfig { channel_bytes_per_second: Some(100_000.0), ..create_config(0, 1) };
+    let (mut origin, mut outputs) = (start_origin(START, config), Vec::new());
+    let authorization = Box::new(sign_grant(create_grant(1, 300, Priority::Rescue, get_time(9000))));
+    let request =
+        OriginRequest::Fetch { id: 1, authorization, query: query_pieces(0..300), channel: Some(ChannelId(7)) };
+    let request = verify_request(&COORDINATOR_KEY.verifying_key(), PhoneId(1), request);
+    origin.handle_request(START, ConnectionId(1), request, &mut outputs);
+    for time_ms in 0..1200 {
+        origin.handle_timeout(get_time(time_ms), &mut outputs);
+    }
+    let byte_count: u64 = outputs.iter().map(OriginOutput::charged_bytes).sum();
+    assert!(byte_count <= 50_000, "{byte_count} bytes wait for the channel, which is over half a second of it");
+}

@@ -241,3 +241,23 @@ fn open_fetch_returns_to_the_origin_of_its_channel() {
     let open_fetches = Vec::from_iter(fixture.log.fetches.iter().map(|fetch| (fetch.origin, &fetch.query)));
     assert_eq!(open_fetches, [(first.origin, &build_symbol_query(29..35))]);
 }
+
+/// journal/bugs/posters-bypass-channel.md
+#[test]
+#[should_panic(expected = "posters have taken")]
+fn posters_take_only_a_part_of_a_shared_channel() {
+    let mut fixture = Fixture::new();
+    let venue = VenueParameters { channel_mbit_s: 12.0, ..VenueParameters::reference(1) };
+    fixture.apply_input(|phone, now, outputs| {
+        phone.set_venue(&venue, 2, xorcast_coding::SigningKey::generate().verifying_key());
+        phone.enable_channels(now, true, outputs);
+        phone.set_channel(now, Some(ChannelId(7)), outputs);
+        phone.record_transfer(now, 1_500_000, Duration::from_secs(1), outputs);
+    });
+    let reserve_next = |_: &u32| {
+        fixture.advance_time(Duration::from_millis(50));
+        fixture.apply_input(|phone, now, _| phone.try_reserve_downlink(now, 47_000))
+    };
+    let mbit_s = (0..200).filter(reserve_next).count() as f64 * 47_000.0 * 8e-6 / 10.0;
+    assert!(mbit_s <= venue.channel_mbit_s / 2.0, "one phone's posters have taken {mbit_s} Mbit/s of the channel");
+}
