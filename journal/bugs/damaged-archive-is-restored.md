@@ -10,8 +10,7 @@ A model tester flipped one bit of six takedowns in the archive of a running orig
 
 A model's review also found that `restore --archive` opened the file for writing, and repaired it in place, even with `--dry-run`. It is now opened read-only. redb refuses that after a crash, so such a file is repaired in memory.
 
-**Remaining.** After a crash, redb cannot tell a damaged last transaction from an interrupted one, and rolls it back. The archive then counts as an old disk, which the [recovery rule](../timelines.md) tolerates. Telling them apart would cost a second sync for each write.
-A replica's entries have only redb's checksums, which each start verifies; a running replica serves every read from memory.
+A replica's log keeps [one-phase commits](damaged-last-commit-is-restored.md). Its entries have only redb's checksums, which each start verifies; a running replica serves every read from memory.
 
 **Tests.** `tests::file_faults` in xorcast-archive.
 

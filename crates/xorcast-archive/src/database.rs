@@ -75,7 +75,7 @@ impl ArchiveDatabase {
 impl ArchiveStorage for ArchiveDatabase {
     fn commit_change(&self, change: Change) -> BoxFuture<'_, io::Result<()>> {
         self.run_operation("write", move |file| {
-            let transaction = file.database.begin_write()?;
+            let transaction = begin_write(file)?;
             transaction.open_table(STATUS_TABLE)?.insert((), &*encode_record(&change.status))?;
             if let Some(snapshot) = &change.snapshot {
                 transaction.open_table(SNAPSHOT_TABLE)?.insert((), &**snapshot)?;
@@ -143,9 +143,16 @@ fn open_copy_in_memory(path: &Path) -> DatabaseResult<Database> {
     Ok(create_builder(CACHE_BYTES).create_with_backend(backend)?)
 }
 
+/// After a crash, redb would take a damaged one-phase commit for an interrupted one, and silently drop its confirmed writes.
+fn begin_write(file: &DatabaseFile) -> DatabaseResult<redb::WriteTransaction> {
+    let mut transaction = file.database.begin_write()?;
+    transaction.set_two_phase_commit(true);
+    Ok(transaction)
+}
+
 fn open_file(path: &Path) -> DatabaseResult<DatabaseFile> {
     let file = DatabaseFile::open(path, CACHE_BYTES)?;
-    let transaction = file.database.begin_write()?;
+    let transaction = begin_write(&file)?;
     drop((transaction.open_table(STATUS_TABLE)?, transaction.open_table(SNAPSHOT_TABLE)?));
     drop((transaction.open_table(ENTRY_TABLE)?, transaction.open_table(CHECKSUM_TABLE)?));
     file.commit_transaction(transaction)?;

@@ -88,6 +88,27 @@ async fn truncated_or_flipped_file_is_read_whole_or_refused() {
 }
 
 #[tokio::test]
+async fn zeroed_page_of_a_crashed_archive_never_rolls_its_last_write_back() {
+    const PAGE_BYTES: usize = 4096;
+    let directory = tempdir().unwrap();
+    let (archive, log) = create_archive(directory.path()).await;
+    assert!(store_update(&archive, create_update(&log.status.generation, None, 5..=5)).await);
+    let bytes = fs::read(directory.path().join(DATABASE_FILE)).unwrap();
+    let crashed_path = directory.path().join("crashed.redb");
+    let mut refusal_count = 0;
+    for (index, _) in bytes.chunks(PAGE_BYTES).enumerate().filter(|(_, page)| page.iter().any(|&byte| byte != 0)) {
+        let mut damaged = bytes.clone();
+        damaged[index * PAGE_BYTES..][..PAGE_BYTES].fill(0);
+        fs::write(&crashed_path, damaged).unwrap();
+        match read_log_file(&crashed_path) {
+            Ok(log) => assert_eq!(log.status, archive.get_status(), "without page {index}"),
+            Err(_) => refusal_count += 1,
+        }
+    }
+    assert!(refusal_count > 0);
+}
+
+#[tokio::test]
 async fn reading_changes_no_file_even_if_its_origin_has_crashed() {
     let directory = tempdir().unwrap();
     let (archive, expected) = create_archive(directory.path()).await;
