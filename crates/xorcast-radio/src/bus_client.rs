@@ -20,6 +20,9 @@ use crate::{EventBatch, Radio, RadioCommand, RadioEvent};
 const RETRY_DELAYS: RangeInclusive<Duration> = Duration::from_millis(50)..=Duration::from_secs(2);
 /// Two servers disagree about a phone's cell only while an operator's request is on its way to one of them.
 const REDIRECT_DELAY: Duration = Duration::from_millis(2);
+/// A phone that has moved reports the loss of its radio if the next server has not answered within this time. An earlier
+/// report would send every mover to the planner of its ticket's cell for the duration of a handshake.
+const HANDOVER_TIMEOUT: Duration = Duration::from_millis(500);
 const MIN_READ_BYTES: usize = 16 << 10;
 const MAX_READ_BYTES: usize = 256 << 10;
 
@@ -68,19 +71,32 @@ struct BusClient<'a> {
 impl BusClient<'_> {
     async fn connect_with_retries(&mut self, server: &RadioConfig, connector: &Connector) -> TcpStream {
         loop {
-            match open_stream(server, connector).await {
+            let mut attempt = std::pin::pin!(open_stream(server, connector));
+            let result = match tokio::time::timeout(HANDOVER_TIMEOUT, &mut attempt).await {
+                Ok(result) => result,
+                Err(_) => {
+                    self.report_lost_link().await;
+                    attempt.await
+                }
+            };
+            match result {
                 Ok(stream) => return stream,
                 Err(error) => self.handle_failure(server, error).await,
             }
         }
     }
 
-    /// Reports the loss of the link, and returns when the next attempt is due. Cancellation loses no report.
-    async fn handle_failure(&mut self, server: &RadioConfig, error: ConnectError) {
+    /// Cancellation loses no report.
+    async fn report_lost_link(&mut self) {
         if self.has_link {
             let _ = self.events.send(EventBatch::from_event(RadioEvent::Cell(None))).await;
             (self.has_link, self.is_outage_logged) = (false, false);
         }
+    }
+
+    /// Returns when the next attempt is due.
+    async fn handle_failure(&mut self, server: &RadioConfig, error: ConnectError) {
+        self.report_lost_link().await;
         if !std::mem::replace(&mut self.is_outage_logged, true) {
             tracing::warn!(address = %server.address, %error, "no connection to the radio");
         }

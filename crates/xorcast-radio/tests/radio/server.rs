@@ -116,6 +116,21 @@ async fn moved_phone_keeps_its_subscriptions_within_and_across_servers() {
     receiver.expect_events([Event::Cell(None)]).await;
 }
 
+/// journal/bugs/mover-claims-previous-radio.md
+#[tokio::test]
+async fn moved_phone_reports_the_loss_of_its_radio_before_the_handshake_with_a_stopped_server_times_out() {
+    let setup = generate_setup();
+    let _server = start_server(&setup, build_options(0));
+    // Like a stopped process, it accepts connections and never answers.
+    let _stopped_server = BusServer::bind(setup.config.clone(), &setup.radio, build_options(1)).unwrap();
+    let mut config = setup.config.clone();
+    config.radios.truncate(1);
+    let mut control = RadioControlClient::connect(&config, &setup.issue_token(Scope::Operator)).await.unwrap();
+    let mut phone = connect_phone(&setup, 9, 0).await;
+    control.set_phone_cells(&[(PhoneId(9), Some(CellId(2)))]).await.unwrap();
+    tokio::time::timeout(Duration::from_secs(5), phone.expect_events([Event::Cell(None)])).await.unwrap();
+}
+
 #[tokio::test]
 async fn operator_sets_rate_and_loss_and_a_disconnection_purges_frames() {
     let setup = generate_setup();
