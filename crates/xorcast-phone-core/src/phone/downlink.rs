@@ -13,6 +13,8 @@ use crate::fetcher::{Fetch, Purpose};
 
 /// Posters keep the share of the link that admission does not count on, so that a feed never stops.
 const MIN_POSTER_SHARE: f64 = 0.2;
+/// Until the first bytes of a fetch have measured the link, one poster starts in this interval.
+const UNMEASURED_POSTER_INTERVAL: Duration = Duration::from_secs(1);
 /// The planner keeps the pieces of about this long on order.
 const GRANT_WINDOW_S: f64 = 1.0;
 
@@ -43,15 +45,17 @@ impl Phone {
 
     /// Returns whether a poster of `byte_count` bytes may be requested now, and if so counts it against the posters' rate.
     pub fn try_reserve_downlink(&mut self, now: Timestamp, byte_count: u64) -> bool {
-        let Some(link_rate) = self.link_meter.get_bytes_per_second().filter(|_| self.needs_downlink(now)) else {
+        if !self.needs_downlink(now) {
             return true;
-        };
+        }
         if now < self.next_poster_at {
             return false;
         }
-        let (link_rate, fetch_rate) = (link_rate.max(1) as f64, self.count_due_bytes() as f64 / GRANT_WINDOW_S);
-        let poster_rate = (link_rate - fetch_rate).max(MIN_POSTER_SHARE * link_rate);
-        let duration = Duration::from_secs_f64(byte_count as f64 / poster_rate);
+        let duration = self.link_meter.get_bytes_per_second().map_or(UNMEASURED_POSTER_INTERVAL, |link_rate| {
+            let (link_rate, fetch_rate) = (link_rate.max(1) as f64, self.count_due_bytes() as f64 / GRANT_WINDOW_S);
+            let poster_rate = (link_rate - fetch_rate).max(MIN_POSTER_SHARE * link_rate);
+            Duration::from_secs_f64(byte_count as f64 / poster_rate)
+        });
         self.next_poster_at = now + duration.min(self.config.deadline);
         true
     }

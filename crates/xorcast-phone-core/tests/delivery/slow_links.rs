@@ -323,3 +323,20 @@ fn echo_corrects_a_slow_handshake_and_never_raises_the_round_trip() {
         assert_eq!(reported_ms, Some(40));
     }
 }
+
+/// journal/bugs/posters-on-unmeasured-link.md
+#[test]
+fn posters_start_one_at_a_time_while_a_fetch_has_not_measured_the_link() {
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 20));
+    fixture.start_download(1, &clip);
+    fixture.advance_time(STEP);
+    fixture.send_message(0, clip.build_fetch(5, Priority::Rescue, (0..20).collect()));
+    for _ in 0..2 {
+        let reservations = [0; 3].map(|_| fixture.apply_input(|phone, now, _| phone.try_reserve_downlink(now, 1)));
+        assert_eq!(reservations, [true, false, false]);
+        for _ in 0..Duration::from_secs(1).div_duration_f64(STEP).ceil() as u32 {
+            fixture.advance_time(STEP);
+            fixture.send_response(0, OriginResponse::Keepalive);
+        }
+    }
+}
