@@ -16,7 +16,7 @@ use xorcast_proto::wire::{decode_message, encode_message};
 use crate::node::RaftNode;
 use crate::runtime::{generate_random_u64, run_blocking};
 use crate::storage::{
-    ClusterIdentity, Directory, LogStore, SnapshotData, StateMachine, decode_snapshot, encode_snapshot,
+    ClusterIdentity, Directory, LogStore, PROGRESS_FILE, SnapshotData, StateMachine, decode_snapshot, encode_snapshot,
     is_directory_unused, read_snapshot_bytes, write_pending_backup,
 };
 use crate::term_history::TermHistory;
@@ -91,6 +91,8 @@ pub struct ReplayedLog<A: Application> {
     machine: StateMachine<A>,
     generation: Option<Generation>,
     last_log_id: LogId,
+    /// The last entry that is known to be committed. Only a replica's log has later ones.
+    committed_log_id: Option<LogId>,
 }
 
 impl<A: Application> ReplayedLog<A> {
@@ -107,6 +109,9 @@ impl<A: Application> ReplayedLog<A> {
     pub async fn from_replica(directory: &Path, identity: ClusterIdentity, application: A) -> io::Result<Self> {
         let copy = tempfile::tempdir()?;
         std::fs::copy(directory.join(DATABASE_FILE), copy.path().join(DATABASE_FILE))?;
+        if directory.join(PROGRESS_FILE).try_exists()? {
+            std::fs::copy(directory.join(PROGRESS_FILE), copy.path().join(PROGRESS_FILE))?;
+        }
         let mut log_store = LogStore::open(copy.path(), identity)?;
         let entries = log_store.try_get_log_entries(..).await?;
         let entries = Vec::from_iter(entries.iter().map(|entry| (entry.log_id.index, encode_message(entry).into())));
@@ -118,14 +123,16 @@ impl<A: Application> ReplayedLog<A> {
         if Some(log.last_log_id) < last_log_id {
             return Err(io::Error::other(format!("its snapshot is outdated, and ends at {}", log.last_log_id)));
         }
-        Self::new(log, application).await
+        let snapshot_log_id = log.snapshot.as_ref().and_then(|snapshot| snapshot.meta.last_log_id);
+        let committed_log_id = log_store.get_progress().committed.max(snapshot_log_id);
+        Ok(Self { committed_log_id, ..Self::new(log, application).await? })
     }
 
     async fn new(log: DecodedLog, application: A) -> io::Result<Self> {
         let (application, generation, last_log_id) = (Arc::new(application), log.generation.clone(), log.last_log_id);
         let mut machine = StateMachine::new(application.clone(), None, Arc::default());
         log.apply_to(&mut machine).await?;
-        Ok(Self { application, machine, generation, last_log_id })
+        Ok(Self { application, machine, generation, last_log_id, committed_log_id: Some(last_log_id) })
     }
 
     pub fn get_position(&self) -> LogPosition {
@@ -141,6 +148,13 @@ impl<A: Application> ReplayedLog<A> {
     pub fn get_status(&self) -> Option<ArchiveStatus> {
         let generation = self.generation.clone()?;
         Some(ArchiveStatus { generation, position: Some(self.get_position()), ..ArchiveStatus::default() })
+    }
+
+    /// Returns whether this log has every committed entry of `other`, and a later leader has overwritten the rest.
+    pub fn supersedes_log(&self, other: &Self) -> bool {
+        self.generation.as_ref().zip(other.generation.as_ref()).is_some_and(|(own, other)| own.id == other.id)
+            && other.last_log_id <= self.last_log_id
+            && other.committed_log_id.is_none_or(|log_id| self.machine.history.lock().contains(log_id))
     }
 
     /// Returns whether `other` is empty, is a prefix of this log, or is of a generation that this one has replaced.

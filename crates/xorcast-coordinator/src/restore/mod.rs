@@ -21,7 +21,7 @@ use xorcast_raft::{Application, ClusterIdentity, ReplayedLog, check_backup_ident
 
 pub(crate) use self::erasure_tags::{build_tag_command, list_lost_erasures};
 pub(crate) use self::late_archives::{LateArchives, admit_pull};
-use self::selection::{list_losses, select_source};
+use self::selection::{is_discarded, list_losses, select_source};
 use self::sources::{Logs, Sources, parse_stored_config, read_sources};
 use crate::state_checks::check_manifests;
 use crate::venue::SharedVenue;
@@ -122,8 +122,9 @@ impl RestorePlan {
         }
         log.application.update_state(|state| {
             state.clear_returned_phones();
-            for other in sources.iter().map(|source| &source.log).chain(&backup) {
-                keep_final_writes(state, &other.application.read_state(), &options.secrets);
+            let others = sources.iter().map(|source| (&source.log, is_discarded(&log, source)));
+            for (other, is_listed) in others.chain(backup.iter().map(|backup| (backup, false))) {
+                keep_final_writes(state, &other.application.read_state(), is_listed, &options.secrets);
                 state.skip_identifiers_of(&other.application.read_state());
             }
             if config.revision > state.get_config().revision {
@@ -162,11 +163,14 @@ fn check_preferred_origin(index: usize, config: &ClusterConfig, logs: &Logs) -> 
     }))
 }
 
-/// Repeats the erasures and the revocations of `other` in `state`, and revokes the staff tokens whose issue is lost.
-fn keep_final_writes(state: &mut VenueState, other: &VenueState, secrets: &CoordinatorSecrets) {
+/// Repeats the erasures and the revocations of `other` in `state`, and records its staff tokens.
+/// If the losses of `other` are listed, it also revokes those tokens, as the list says.
+fn keep_final_writes(state: &mut VenueState, other: &VenueState, is_listed: bool, secrets: &CoordinatorSecrets) {
     let mut commands = list_lost_erasures(secrets, state, |id| other.get_revoked_token_ids().contains(id));
     commands.extend(state.list_token_corrections(other));
-    commands.push(Command::AddRevocations(state.list_lost_tokens(other).map(|token| token.token_id).collect()));
+    if is_listed {
+        commands.push(Command::AddRevocations(state.list_lost_tokens(other).map(|token| token.token_id).collect()));
+    }
     for command in &commands {
         state.apply(command);
     }

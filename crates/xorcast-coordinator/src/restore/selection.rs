@@ -72,18 +72,18 @@ pub fn list_losses(log: &Log, config: &ClusterConfig, sources: &[Source]) -> io:
     Ok(losses)
 }
 
-/// Returns whether `log` continues `source`, directly or through a restore that has replayed all of it.
+/// Returns whether `log` has the committed entries of `source`, directly or through a restore that has replayed all of it.
 fn has_entries_of(log: &Log, source: &Source) -> bool {
     let other_id = source.status.generation.id;
     log.get_generation().is_some_and(|generation| match generation.id == other_id {
-        true => log.includes_archive(&source.status),
+        true => log.supersedes_log(&source.log),
         false => generation.has_replayed(other_id, source.log.get_position()),
     })
 }
 
 /// Returns whether `source` has entries that `log` lacks. Those that an earlier restore has discarded count only if the
 /// operator has named the source.
-fn is_discarded(log: &Log, source: &Source) -> bool {
+pub fn is_discarded(log: &Log, source: &Source) -> bool {
     match source.kind {
         SourceKind::RunningArchive => !log.includes_archive(&source.status),
         SourceKind::DiscardedLog | SourceKind::NamedArchive | SourceKind::Replica => !has_entries_of(log, source),

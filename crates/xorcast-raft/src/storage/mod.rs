@@ -32,7 +32,7 @@ mod tests;
 pub use abandoned_state::list_abandoned_states;
 pub use database::{ClusterIdentity, Mutation};
 pub use directory::{Directory, FileStore};
-pub use format::FORMAT_VERSION;
+pub use format::{FORMAT_VERSION, PROGRESS_FILE};
 pub use log_store::{LogState, LogStore, VoteWrite};
 pub use restore_files::{
     RestoreFiles, RestoreMarker, check_interrupted_restore, is_directory_unused, write_pending_backup,

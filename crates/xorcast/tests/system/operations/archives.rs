@@ -446,3 +446,19 @@ async fn restore_after_a_conflict_names_the_configuration_that_it_discards() {
     )
     .await;
 }
+
+/// journal/bugs/restore-loses-confirmed-placement.md. The leader appends the barrier of a read, which it cannot commit.
+#[tokio::test]
+async fn uncommitted_entry_of_a_surviving_replica_is_no_loss() {
+    run_restore_script(
+        r#"
+        publish_clip goal; check_catalogs goal
+        leader=$(call_api ${replica_urls[0]}/v1/status | list_field leader -); others=$(printf '%s\n' 0 1 2 | grep -v $leader)
+        kill_replicas $others; call_api --max-time 2 ${replica_urls[leader]}/v1/clips || true
+        kill_replicas $leader; start_replicas $others
+        publish_clip goal; xorcast phase live; wait_for_archives; kill_replicas $others
+        xorcast restore --dry-run --replica $(get_directory $leader) | grep 'No archived write is lost'
+        "#,
+    )
+    .await;
+}

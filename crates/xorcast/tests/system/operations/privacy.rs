@@ -102,3 +102,22 @@ async fn restore_repeats_the_second_erasure_of_a_fan() {
     )
     .await;
 }
+
+/// journal/bugs/repeated-erasure-misses-or-hits-returned-fan.md
+#[tokio::test]
+async fn repeated_erasure_without_a_record_keeps_a_later_record_and_token() {
+    run_cluster_script(
+        r#"
+        start_hosts; wait_until "grep 'raising the command level' coordinator-?.log"; xorcast clip list
+        erase_phone() { call_api -X DELETE -H 'Idempotency-Key: 5d0c7f0e9b7c4c55a1a4a6f1f0f3b2d7' ${replica_urls[0]}/v1/phones/7; }
+        erase_phone
+        xorcast token issue phone --phone-id 7 > phone.token
+        start_phone --no-radio; wait_until "call_api ${replica_urls[0]}/v1/phones/7"; xorcast readiness; stop_process $phone_pid
+        xorcast token revoke --file phone.token; xorcast token issue phone --phone-id 7 > phone.token
+        expected=$(call_api ${replica_urls[0]}/v1/phones/7 > /dev/null && call_api ${replica_urls[0]}/v1/revocations)
+        erase_phone | grep false; call_api ${replica_urls[0]}/v1/phones/7
+        [[ $(call_api ${replica_urls[0]}/v1/revocations) == "$expected" ]]
+        "#,
+    )
+    .await;
+}
