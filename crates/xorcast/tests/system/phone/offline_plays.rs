@@ -144,17 +144,17 @@ async fn hung_origins_delay_no_decision_and_a_late_manifest_starts_the_next_play
 async fn offline_play_and_fill_take_the_space_of_watched_clips() -> Result<()> {
     use tokio::io::AsyncReadExt;
 
-    /// Smaller clips stay on the heap.
+    /// Smaller clips stay on the heap. The clip `4` has three times this size, and the four others leave less than that.
     const SIZE_BYTES: usize = 6_000_000;
     let _permit = acquire_cluster_permit().await;
     let (cluster, mount_point) = (start_cluster(0).await?, tempfile::tempdir()?);
     let build_clip = |index: u8| ClipContent {
         clip_id: index.to_string(),
-        content: vec![index; SIZE_BYTES].into(),
+        content: vec![index; if index == 4 { 3 * SIZE_BYTES } else { SIZE_BYTES }].into(),
         forecast_weight: 1.0,
     };
-    cluster.operator.publish_clips((0..4).map(build_clip)).await?;
-    let script = format!(r#"mount -t tmpfs -o size={} tmpfs "$0"; cd "$0"; echo; exec cat"#, SIZE_BYTES * 77 / 10);
+    cluster.operator.publish_clips((0..5).map(build_clip)).await?;
+    let script = format!(r#"mount -t tmpfs -o size={} tmpfs "$0"; cd "$0"; echo; exec cat"#, SIZE_BYTES * 141 / 10);
     let mut holder = tokio::process::Command::new("unshare")
         .args(["--user", "--map-root-user", "--mount", "sh", "-ec", &script])
         .arg(mount_point.path())
@@ -163,29 +163,29 @@ async fn offline_play_and_fill_take_the_space_of_watched_clips() -> Result<()> {
         .spawn()?;
     holder.stdout.as_mut().context("no output")?.read_exact(&mut [0]).await?;
     let data_directory = format!("/proc/{}/cwd", holder.id().context("no process")?).into();
-    let (options, min_free_bytes) = (cluster.build_app_options(PHONE, 100_000_000), 2 * SIZE_BYTES as u64);
+    let (options, min_free_bytes) = (cluster.build_app_options(PHONE, 100_000_000), 3 * SIZE_BYTES as u64);
     let phone = Phone::start(xorcast_phone::PhoneOptions { data_directory, min_free_bytes, ..options }).await?;
-    phone.set_consent(true).await?;
+    // Without consent, the phone withdraws no copy for the next download, so the copies fill the disk.
     phone.set_fill_allowed(true);
-    let wait_for_clips = async |clip_count: usize| {
+    let wait_for_fill = async |size_factor: usize| {
         let is_filled = |status: &xorcast_phone::Status| {
-            status.fill.is_complete && status.fill.stored_bytes >= (clip_count * SIZE_BYTES) as u64
+            status.fill.is_complete && status.fill.stored_bytes >= (size_factor * SIZE_BYTES) as u64
         };
         tokio::time::timeout(TIMEOUT, phone.watch_status().wait_for(is_filled)).await.map(drop)
     };
     let watch_clips = async || {
-        for clip_id in ["0", "1"] {
+        for clip_id in ["0", "1", "2", "3"] {
             phone.fetch_clip(clip_id, TIMEOUT).await?;
         }
         anyhow::Ok(())
     };
-    wait_for_clips(4).await?;
+    wait_for_fill(7).await?;
     assert!(phone.get_catalog().wait_until_synchronized(TIMEOUT).await);
 
     watch_clips().await?;
-    assert_eq!(phone.play_offline_clip("3", false).wait_for_clip().await?.source_bytes.origin, 0);
+    assert_eq!(phone.play_offline_clip("4", false).wait_for_clip().await?.source_bytes.origin, 0);
     watch_clips().await?;
-    cluster.operator.publish_clips([build_clip(4)]).await?;
-    wait_for_clips(5).await?;
+    cluster.operator.publish_clips([build_clip(5)]).await?;
+    wait_for_fill(8).await?;
     Ok(phone.stop().await?)
 }
