@@ -22,6 +22,8 @@ use crate::protocol::{UPLOAD_CHECK_PATH, format_clip_path, format_playback_heade
 use crate::{ClipContent, Inspection, InspectionQuery, PublishError, inspect_files};
 
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(3600);
+/// An upload cannot continue after a timeout, so it also gets the time that its file needs at this rate.
+const MIN_UPLOAD_BYTES_PER_SECOND: u64 = 10_000;
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// Each failed probe doubles the timeout, because a new connection needs three round trips on a link that is busy.
 const FIRST_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -226,7 +228,8 @@ impl Publisher {
         send_request(self.http_client.get(address.format_url(UPLOAD_CHECK_PATH)).timeout(TRANSFER_TIMEOUT)).await?;
         let request = self.http_client.put(address.format_url(&format_clip_path(clip_hash)));
         let request = content.attach_body(request.headers(format_playback_header(playback))).await;
-        let response = send_request(request.map_err(|error| error.to_string())?.timeout(TRANSFER_TIMEOUT)).await?;
+        let timeout = compute_upload_timeout(content.get_size().map_err(|error| error.to_string())?);
+        let response = send_request(request.map_err(|error| error.to_string())?.timeout(timeout)).await?;
         let signed: Signed<Manifest> = response.json().await.map_err(|error| error.to_string())?;
         let expected = Manifest { clip_hash: *clip_hash, playback: playback.cloned(), ..signed.payload.clone() };
         verify_manifest(&self.origin_key, &signed, &hash_encoding(&expected)).map_err(|error| error.to_string())?;
@@ -245,5 +248,22 @@ impl Publisher {
                 Err(_) => timeout = MAX_PROBE_TIMEOUT.min(2 * timeout),
             }
         }
+    }
+}
+
+/// The probes find a dead origin, and the origin a stalled body. This timeout ends only the wait for a lost response.
+fn compute_upload_timeout(size_bytes: u64) -> Duration {
+    TRANSFER_TIMEOUT + Duration::from_secs(size_bytes / MIN_UPLOAD_BYTES_PER_SECOND)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// See journal/bugs/large-upload-times-out.md.
+    #[test]
+    fn eight_concurrent_uploads_of_the_largest_clip_fit_an_uplink_of_1_mbit_s() {
+        let size_bytes = 2_202_009_600;
+        assert!(compute_upload_timeout(size_bytes) > Duration::from_secs(8 * size_bytes / 125_000));
     }
 }
