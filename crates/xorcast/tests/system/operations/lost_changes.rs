@@ -66,7 +66,7 @@ async fn cluster_recovers_from_the_loss_of_two_replicas_and_of_all_origins() {
 
 /// Leaves the replicas with a cluster.toml from before `keys retire`, and a backup from before the rotation.
 const LOSE_RETIREMENT: &str = r#"
-    publish_clip goal; xorcast backup venue.backup; xorcast keys rotate
+    xorcast backup empty.backup; publish_clip goal; xorcast backup venue.backup; xorcast keys rotate
     for server in ${servers[@]}; do kill -KILL ${pids[$server]}; wait ${pids[$server]} || true; install_files $server; start_server $server; done
     wait_for_servers
     check_retirement() {
@@ -88,15 +88,14 @@ async fn restore_that_has_lost_a_retirement_is_confirmed_only_after_its_repetiti
     run_restore_script(&[LOSE_RETIREMENT, script].concat()).await;
 }
 
-/// The discarded history has purged the clip, so only the operator's command can sign it again.
+/// The discarded history begins with a backup without the clip, so only the operator's command can sign it again.
 #[tokio::test]
 async fn returning_origins_repeat_a_lost_retirement_after_a_change_of_the_configuration() {
     let script = r#"
-        xorcast clip take-down goal
-        wait_until "call_api ${replica_urls[0]}/v1/placement | grep 'is_allocation_current.:true'"
-        xorcast phase live; xorcast phase placement
-        xorcast keys retire; wait_for_archives; stop_origins 0 1
-        restore_cluster 0 venue.backup --accept-data-loss; confirm_restore placement
+        restore_cluster 0 empty.backup --accept-data-loss; confirm_restore placement; wait_for_archives
+        stop_origins 1; cp hosts/origin-1/origin-1/archive/log.redb earlier.redb; start_server origin-1; wait_for_servers
+        xorcast config pull; xorcast keys retire; wait_for_archives; stop_origins 0 1
+        restore_cluster 0 venue.backup --archive 1=earlier.redb --accept-data-loss; confirm_restore placement
         xorcast config pull; xorcast config set origin_mbit_s=12000
         for index in 0 1; do start_server origin-$index; done
         wait_for_status 'keys retire'; check_retirement; wait_for_servers
