@@ -19,6 +19,10 @@ pub(super) struct Operations {
     pub(super) is_restore_unconfirmed: bool,
     /// By ID, each with the public key that verifies it.
     staff_tokens: BTreeMap<u64, (StaffToken, [u8; 32])>,
+    /// By revoked ID, the tokens that each of its revocations has kept. It is recorded once the log can have lost the
+    /// issue of a token, through which those can descend from it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(super) kept_token_ids: BTreeMap<u64, BTreeSet<Vec<u64>>>,
 }
 
 impl Operations {
@@ -115,6 +119,8 @@ impl VenueState {
             issued_tokens.entry(token.issuer_token_id).or_default().push(token);
         }
         let mut revocation = Revocation { is_known: self.is_token_known(token_id), ..Revocation::default() };
+        let records_kept_tokens =
+            !kept_token_ids.is_empty() && self.can_lack_writes() && self.command_level >= CommandLevel::VERSION_0_6;
         let (mut pending_ids, mut revoked_ids) = (vec![token_id], Vec::new());
         while let Some(token_id) = pending_ids.pop() {
             let group_id = get_phone_group_id(token_id);
@@ -122,7 +128,12 @@ impl VenueState {
             if !self.revoked_token_ids.contains(&group_id) || self.command_level < CommandLevel::VERSION_0_6 {
                 revoked_ids.push(token_id);
             }
-            self.revoked_token_ids.insert(token_id);
+            let is_new = self.revoked_token_ids.insert(token_id);
+            if let Some(lists) = self.operations.kept_token_ids.get_mut(&token_id) {
+                lists.insert(kept_token_ids.to_vec());
+            } else if is_new && records_kept_tokens {
+                self.operations.kept_token_ids.insert(token_id, [kept_token_ids.to_vec()].into());
+            }
             self.revoked_token_ids.extend((!keeps_phone_tokens).then_some(group_id));
             for token in issued_tokens.remove(&token_id).unwrap_or_default() {
                 if kept_token_ids.contains(&token.token_id) {

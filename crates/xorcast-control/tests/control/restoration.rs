@@ -192,6 +192,7 @@ fn record_token(state: &mut VenueState, token_id: u64, issuer_token_id: u64, sco
 /// Returns the restored state, which has token 1, and the lost one, in which 1 has issued 2 and 4, and they 3 and 5.
 fn lose_tokens() -> (VenueState, VenueState) {
     let mut backup = VenueState::default();
+    backup.apply(&Command::RaiseCommandLevel(xorcast_control::CommandLevel::VERSION_0_6));
     record_token(&mut backup, 1, 0, TokenScope::Operator);
     let mut lost_state = backup.clone();
     for (token_id, issuer_id) in [(2, 1), (3, 2), (4, 1), (5, 4)] {
@@ -220,7 +221,6 @@ fn list_revoked_tokens(state: &VenueState) -> Vec<u64> {
 fn revocation_before_the_return_of_an_origin_covers_its_tokens_except_the_callers() {
     for keeps_phone_tokens in [false, true] {
         let (mut state, lost_state) = lose_tokens();
-        record_token(&mut state, 4, 4, TokenScope::Operator);
         revoke_token(&mut state, 1, &[4], keeps_phone_tokens);
         correct_tokens(&mut state, &lost_state);
         assert_eq!(list_revoked_tokens(&state), [1, 2, 3]);
@@ -284,5 +284,35 @@ fn revocation_after_the_return_of_an_origin_has_the_effect_that_it_has_without_a
         correct_tokens(&mut state, &lost_state);
         [&mut state, &mut expected].into_iter().for_each(|state| revoke_token(state, token_id, &[caller_id], false));
         assert_eq!(state.get_revoked_token_ids(), expected.get_revoked_token_ids(), "{token_id}, {caller_id}");
+    }
+}
+
+/// Token 4 was the caller of another revocation.
+#[test]
+fn late_revocation_covers_the_caller_of_another_revocation() {
+    let (mut state, lost_state) = lose_tokens();
+    revoke_token(&mut state, 9, &[4], false);
+    revoke_token(&mut state, 1, &[0], false);
+    correct_tokens(&mut state, &lost_state);
+    assert!(list_revoked_tokens(&state).contains(&4), "token 4 is still valid");
+}
+
+/// Token 6 is from after the restore, and its issuer is a lost token.
+#[test]
+fn late_revocations_have_the_effect_that_they_have_without_a_restore() {
+    let pairs = (1..=6).flat_map(|token_id| (0..=6).map(move |caller_id| (token_id, caller_id)));
+    let pairs = Vec::from_iter(pairs.filter(|(token_id, caller_id)| token_id != caller_id));
+    for (first, second) in pairs.iter().flat_map(|&first| pairs.iter().map(move |&second| (first, second))) {
+        let (mut state, lost_state) = lose_tokens();
+        let mut expected = lost_state.clone();
+        for state in [&mut state, &mut expected] {
+            record_token(state, 6, 3, TokenScope::Operator);
+            revoke_token(state, first.0, &[first.1], false);
+        }
+        if !expected.get_revoked_token_ids().contains(&second.1) {
+            [&mut state, &mut expected].into_iter().for_each(|state| revoke_token(state, second.0, &[second.1], false));
+            correct_tokens(&mut state, &lost_state);
+            assert_eq!(state.get_revoked_token_ids(), expected.get_revoked_token_ids(), "{first:?}, {second:?}");
+        }
     }
 }

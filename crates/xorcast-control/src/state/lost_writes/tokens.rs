@@ -49,18 +49,26 @@ impl VenueState {
             let revoking_state =
                 [discarded, self].into_iter().find(|state| state.revoked_token_ids.contains(&token.issuer_token_id));
             // A revocation that has known the token has either revoked it or kept it on purpose.
-            if revoking_state.is_some_and(|state| !state.has_staff_token(token.token_id)) {
-                pending_tokens.push(token);
+            if let Some(state) = revoking_state.filter(|state| !state.has_staff_token(token.token_id)) {
+                match state.operations.kept_token_ids.get(&token.issuer_token_id) {
+                    Some(lists) => pending_tokens.extend(lists.iter().map(|kept_ids| (token, kept_ids.as_slice()))),
+                    None => pending_tokens.push((token, &[])),
+                }
             }
         }
         let mut revoked_ids = &self.revoked_token_ids | &discarded.revoked_token_ids;
-        while let Some(token) = pending_tokens.pop() {
-            if token.scope != TokenScope::Origin {
-                revoked_ids.insert(token.token_id);
-                if revoked_ids.contains(&get_phone_group_id(token.issuer_token_id)) {
-                    revoked_ids.insert(get_phone_group_id(token.token_id));
-                }
-                pending_tokens.extend(issued_tokens.remove(&token.token_id).unwrap_or_default());
+        let mut visited = BTreeSet::new();
+        while let Some((token, kept_ids)) = pending_tokens.pop() {
+            if token.scope == TokenScope::Origin || kept_ids.contains(&token.token_id) {
+                continue;
+            }
+            revoked_ids.insert(token.token_id);
+            if revoked_ids.contains(&get_phone_group_id(token.issuer_token_id)) {
+                revoked_ids.insert(get_phone_group_id(token.token_id));
+            }
+            if visited.insert((token.token_id, kept_ids)) {
+                let children = issued_tokens.get(&token.token_id).into_iter().flatten();
+                pending_tokens.extend(children.map(|&child| (child, kept_ids)));
             }
         }
         revoked_ids

@@ -142,3 +142,32 @@ async fn restore_gets_the_revocations_and_the_configuration_from_origins_that_ha
     )
     .await;
 }
+
+const LOSE_TOKENS: &str = r#"
+    xorcast token issue operator > issuer.token; wait_until "grep 'raising the command level' coordinator-?.log"
+    xorcast backup venue.backup
+    for name in child caller; do xorcast token issue operator --token-file issuer.token > $name.token; done
+    wait_for_archives; stop_origins 0 1
+    restore_cluster 0 venue.backup --accept-data-loss; confirm_restore placement
+    return_origins() { for index in 0 1; do start_server origin-$index; done; wait_for_archives; }
+"#;
+
+#[tokio::test]
+async fn revocation_after_a_restore_covers_the_tokens_of_returning_origins_except_its_caller() {
+    let script = r#"
+        xorcast token revoke --file issuer.token --token-file caller.token
+        xorcast clip list --token-file child.token; return_origins
+        expect_error revoked xorcast clip list --token-file child.token
+        xorcast clip list --token-file caller.token
+    "#;
+    run_restore_script(&[LOSE_TOKENS, script].concat()).await;
+}
+
+#[tokio::test]
+async fn revocation_after_a_restore_covers_a_lost_token_that_revokes_another() {
+    let script = r#"
+        xorcast token revoke --file issuer.token; xorcast token revoke 9 --token-file child.token; return_origins
+        expect_error revoked xorcast clip list --token-file child.token
+    "#;
+    run_restore_script(&[LOSE_TOKENS, script].concat()).await;
+}
