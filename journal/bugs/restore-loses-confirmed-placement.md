@@ -1,6 +1,6 @@
 # A restore lost writes that all replicas had confirmed
 
-State: fixed
+State: fixed, except for a write from a time when every origin was down
 
 The fault check found it: two placement reports, confirmed 0.1 s before the replicas' disks were erased, were missing for 14 s. The checker and the manual then got an exception for that.
 A model reviewer pointed out that a restore also ignored the replicas' directories where those had survived.
@@ -13,7 +13,7 @@ After a conflict, a restore without such a directory lists the replicas' writes 
 
 All replicas still confirm a report while no origin runs, and a staff write while none archives. It then has three or five copies, and a restore keeps it if one survives. If every one of those disks is lost, nothing has the write.
 A model tester saw such a restore print that nothing was lost, after both origins' disks had been full. A running origin now reports the latest write that it has heard of for 1.5 s, and a restore that lacks it says so.
-A more recent one can still be on its way to an archive, and is not confirmed. An origin that was down cannot know.
+A more recent one can still be on its way to an archive, and is not confirmed. An origin that was down, or has restarted since, cannot know. Without `--replica`, such a write is lost unlisted; `restore_lists_a_write_that_the_replicas_confirmed_while_all_origins_were_down` is expected to fail.
 
 **Test.** `operations::archives::placement_report_is_unconfirmed_until_an_archive_has_it`, `restore_names_the_loss_of_a_write_that_no_running_origin_could_archive`, `uncommitted_entry_of_a_surviving_replica_is_no_loss` and `surviving_replica_has_the_writes_that_no_archive_has` (system), and `report_just_before_a_restore_must_not_be_forgotten` in `xorcast-fault-check`.
 

@@ -462,3 +462,18 @@ async fn uncommitted_entry_of_a_surviving_replica_is_no_loss() {
     )
     .await;
 }
+
+/// journal/bugs/restore-loses-confirmed-placement.md. No server that the restore reads has heard of the takedown.
+#[tokio::test]
+#[should_panic(expected = "known bug: a restore omits a write from a time without origins")]
+async fn restore_lists_a_write_that_the_replicas_confirmed_while_all_origins_were_down() {
+    let output = run_restore_script(
+        r#"
+        publish_clip foul; wait_for_archives; stop_origins 0 1; xorcast clip take-down foul; destroy_replicas
+        xorcast restore --dry-run $archive_options
+        "#,
+    )
+    .await;
+    let is_listed = output.contains("The restore loses:");
+    assert!(is_listed, "known bug: a restore omits a write from a time without origins: {output}");
+}
