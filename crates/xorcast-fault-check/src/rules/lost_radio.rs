@@ -12,14 +12,20 @@ const SEGMENT_END_TIMES_S: [f64; 4] = [1.1, 3.2, 8.0, 18.2];
 /// Returns whether the exception applies to the deadline `due_s` of the accepted `request`.
 pub fn is_excused_by_lost_radio(record: &Record, request: &Request, due_s: f64) -> bool {
     let Some(phone) = record.phones.get(&request.phone) else { return false };
+    // Only a completion has the cached bytes. A fan can leave a play before that.
+    if request.kind != RequestKind::Play && !matches!(find_end(request), Some((_, Event::Completed { .. }))) {
+        return false;
+    }
     let is_excuse = |fault: &Fault| {
         let fault_s = fault.interval.start_s;
         // Until a stall has lasted `TOLERATED_STALL_S`, nothing shows that the radio is lost.
-        let duration_s = (due_s - fault_s - TOLERATED_STALL_S - phone.round_trip_s).max(0.0);
+        let duration_s = due_s - fault_s - TOLERATED_STALL_S - phone.round_trip_s;
+        // Its return takes as long to notice.
+        let bus_mbit = record.bus_mbit_s * (due_s - fault.interval.end_s - TOLERATED_STALL_S).max(0.0);
         let exceeds_rate = |mbit_s: f64, shares_path: &dyn Fn(&Request) -> bool| {
             let requests = record.requests.iter().filter(|other| shares_path(other) && is_open(record, other, fault_s));
             let missing_bytes: f64 = requests.map(|other| count_missing_bytes(record, other, fault_s, due_s)).sum();
-            missing_bytes * 8e-6 > mbit_s * duration_s
+            missing_bytes * 8e-6 > mbit_s * duration_s + bus_mbit
         };
         let shares_channel = |other: &Request| {
             let cell = record.phones.get(&other.phone).map(|phone| phone.cell);
@@ -27,7 +33,7 @@ pub fn is_excused_by_lost_radio(record: &Record, request: &Request, due_s: f64) 
         };
         fault.target == Target::Radio(phone.cell)
             && fault.interval.get_duration() > TOLERATED_STALL_S
-            && fault_s < due_s
+            && fault_s + TOLERATED_STALL_S + phone.round_trip_s < due_s
             && is_open(record, request, fault_s)
             && (exceeds_rate(phone.link_mbit_s, &|other| other.phone == request.phone)
                 || (request.channel.is_some() && exceeds_rate(record.channel_mbit_s, &shares_channel)))

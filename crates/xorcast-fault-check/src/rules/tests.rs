@@ -379,27 +379,31 @@ fn build_late_record(fault_start_s: f64, fault_end_s: f64) -> Record {
 
 #[test]
 fn lost_radio_excuses_a_slow_link_only_after_the_acceptance_and_for_what_was_missing() {
-    assert_rules(&build_late_record(102.4, 112.0), &[]);
-    for (start_s, end_s) in [(99.9, 112.0), (92.0, 95.0), (102.4, 103.8), (120.5, 124.0)] {
+    assert_rules(&build_late_record(102.4, 119.0), &[]);
+    for (start_s, end_s) in
+        [(99.9, 119.0), (92.0, 95.0), (102.4, 103.8), (102.4, 112.0), (119.0, 130.0), (120.5, 124.0)]
+    {
         assert_rules(&build_late_record(start_s, end_s), &[LateRequest]);
     }
     for (time_s, end_offset, expected) in [(102.0, 990, &[][..]), (102.0, 1010, &[LateRequest]), (103.0, 1010, &[])] {
-        let (mut record, range) = (build_late_record(102.4, 112.0), 0..end_offset);
+        let (mut record, range) = (build_late_record(102.4, 119.0), 0..end_offset);
         record.requests[0].events.insert(1, (time_s, Event::Readable { ranges: vec![range] }));
         assert_rules(&record, expected);
     }
-    let mut record = build_late_record(102.4, 112.0);
+    let mut record = build_late_record(102.4, 119.0);
     let Event::Completed { sources, .. } = &mut record.requests[0].events[1].1 else {
         panic!("the second event is the completion")
     };
     *sources = Some([("cache".into(), 1010)].into());
     assert_rules(&record, &[LateRequest]);
+    record.requests[0].events.pop();
+    assert_rules(&record, &[DroppedRequest, LateRequest]);
 }
 
 #[test]
 fn lost_radio_excuses_a_phone_on_a_channel_only_if_that_cannot_carry_what_its_phones_lack() {
     for (other_channel, expected) in [(0, &[][..]), (1, &[LateRequest])] {
-        let mut record = Record { channel_mbit_s: 0.002, ..build_late_record(102.4, 112.0) };
+        let mut record = Record { channel_mbit_s: 0.002, ..build_late_record(102.4, 119.0) };
         record.phones = [0, 1].map(|phone| (phone, Phone { cell: 0, link_mbit_s: 1.0, round_trip_s: 0.1 })).into();
         record.requests[0].channel = Some(0);
         let mut other = Request { phone: 1, channel: Some(other_channel), ..record.requests[0].clone() };
