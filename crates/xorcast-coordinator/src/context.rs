@@ -20,6 +20,7 @@ use crate::configs::Configs;
 use crate::confirmation::confirm_placement;
 use crate::health::Health;
 use crate::input_lag::InputLag;
+use crate::late_archive_table::LateArchives;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::monitor::Monitor;
@@ -28,7 +29,6 @@ use crate::origin_tokens::OriginTokens;
 use crate::peer_link::PeerLink;
 use crate::peers::Peers;
 use crate::phone_table::PhoneTable;
-use crate::restore::LateArchives;
 use crate::surveys::Surveys;
 use crate::venue::SharedVenue;
 

@@ -27,6 +27,7 @@ mod health;
 mod heartbeats;
 mod history;
 mod input_lag;
+mod late_archive_table;
 mod leadership;
 mod log_lag;
 mod mailbox;

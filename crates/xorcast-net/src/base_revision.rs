@@ -3,15 +3,12 @@
 //! A server cannot know for how long a request has waited in a socket or in the network. It does know that the client
 //! sent the request after it connected, and after the connection's previous response (journal/delayed-writes.md).
 
-use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
-
-use crate::{AcceptedStream, ClientAddress, ConnectionHandle, HttpListener};
 
 /// The base revision of a connection's current or next request. [`crate::serve_http`] adds it as an extension.
 #[derive(Clone, Debug)]
@@ -33,16 +30,6 @@ impl BaseRevision {
 
     pub(crate) fn record_response(&self) {
         self.advance_to(*self.revisions.borrow());
-    }
-}
-
-impl ClientAddress for BaseRevision {
-    fn get_connection(&self) -> Option<ConnectionHandle> {
-        None
-    }
-
-    fn get_base_revision(&self) -> Option<BaseRevision> {
-        Some(self.clone())
     }
 }
 
@@ -84,29 +71,4 @@ impl BacklogRevision {
 /// Asks the kernel, because the runtime's record of the socket's readiness is stale after a pause.
 fn is_backlog_empty(listener: &TcpListener) -> bool {
     poll(&mut [PollFd::new(listener, PollFlags::IN)], Some(&Timespec::default())) == Ok(0)
-}
-
-/// Like [`HttpListener`], with base revisions.
-pub struct RevisionListener {
-    listener: TcpListener,
-    backlog_revision: BacklogRevision,
-}
-
-impl RevisionListener {
-    pub fn new(listener: TcpListener, revisions: watch::Receiver<u64>) -> Self {
-        Self { listener, backlog_revision: BacklogRevision::new(revisions) }
-    }
-}
-
-impl axum::serve::Listener for RevisionListener {
-    type Io = AcceptedStream;
-    type Addr = BaseRevision;
-
-    async fn accept(&mut self) -> (AcceptedStream, BaseRevision) {
-        self.backlog_revision.run_accept(&self.listener, || HttpListener::accept_stream(&self.listener)).await
-    }
-
-    fn local_addr(&self) -> io::Result<BaseRevision> {
-        Ok(self.backlog_revision.create_base_revision())
-    }
 }

@@ -32,7 +32,7 @@ pub use accept::*;
 pub use address::*;
 pub use atomic_file::*;
 pub use backoff::*;
-pub use base_revision::{BaseRevision, RevisionListener};
+pub use base_revision::BaseRevision;
 pub use config_file::*;
 pub use connection::*;
 pub use connection_fault::ConnectionFault;

@@ -25,6 +25,7 @@ mod driver;
 mod error;
 mod files;
 pub mod gateway;
+mod interrupted_writes;
 mod messages;
 mod options;
 mod page_checksums;

@@ -13,8 +13,8 @@ use crate::buffer::{create_unreserved_buffer, forbid_references, lacks_buffer_sp
 use crate::cache::{PieceCache, clear_index};
 use crate::create_buffer;
 use crate::files::{RecordFormat, open_data_file};
+use crate::interrupted_writes::delete_interrupted_writes;
 use crate::settings::{Settings, SettingsFile};
-use crate::wipe::delete_interrupted_writes;
 
 /// Names the cluster whose content IDs the cache and the listing have. Releases before 0.4.0 did not write it.
 pub(crate) const CLUSTER_ID_FILE: &str = "cluster-id";

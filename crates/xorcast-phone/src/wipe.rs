@@ -3,8 +3,7 @@
 use std::path::Path;
 use std::{fs, io};
 
-use xorcast_net::{TEMPORARY_FILE_PREFIX, Token};
-
+use crate::interrupted_writes::delete_interrupted_writes;
 use crate::settings::SettingsFile;
 use crate::storage::CLUSTER_ID_FILE;
 
@@ -23,11 +22,6 @@ const FILE_NAMES: &[&str] = &[
     "latest-cluster.toml",
     "settings",
 ];
-
-/// Releases before 0.6.0 gave a temporary file this prefix, which an app's own can have too.
-const FORMER_TEMPORARY_FILE_PREFIX: &str = ".tmp";
-/// A larger file is no token.
-const MAX_TOKEN_FILE_BYTES: u64 = 4096;
 
 /// Deletes the cache, the catalog, the consent and the stored credentials. It blocks, and fails while a phone runs in
 /// `data_directory`. The cluster's record of the phone remains until the app's back end erases it.
@@ -48,23 +42,4 @@ pub fn wipe_data(data_directory: &Path) -> io::Result<bool> {
     }
     fs::File::open(data_directory)?.sync_all()?;
     Ok(true)
-}
-
-/// The caller holds the directory's lock, so no write is in progress.
-pub(crate) fn delete_interrupted_writes(data_directory: &Path) -> io::Result<()> {
-    for entry in fs::read_dir(data_directory)? {
-        let entry = entry?;
-        let name = entry.file_name().to_string_lossy().into_owned();
-        if name.starts_with(TEMPORARY_FILE_PREFIX)
-            || name.starts_with(FORMER_TEMPORARY_FILE_PREFIX) && has_token(&entry)
-        {
-            fs::remove_file(entry.path())?;
-        }
-    }
-    Ok(())
-}
-
-fn has_token(entry: &fs::DirEntry) -> bool {
-    entry.metadata().is_ok_and(|metadata| metadata.is_file() && metadata.len() <= MAX_TOKEN_FILE_BYTES)
-        && Token::load(&entry.path()).is_ok_and(|token| token.read_unverified_claims().is_ok())
 }

@@ -7,38 +7,12 @@ use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 
-use crate::{Acceptance, ContentId, Hash, MAX_PLAYBACK_TIME, PerSegment, Segment, Signed};
+use crate::{MAX_PLAYBACK_TIME, PerSegment, Segment};
 
-/// Makes a [`crate::PhoneMessage::Request`] a play.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
-pub struct PlayRequest {
-    /// The playback time at which the fan starts to watch.
-    #[n(0)]
-    pub position: Duration,
-    /// Present after a long pause or a seek.
-    #[n(1)]
-    pub resumed: Option<ResumedPlay>,
-}
-
-/// The download that a play continues. The planner admits this content or none, also after a replacement or a takedown.
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
-pub struct ResumedPlay {
-    #[n(0)]
-    pub content: ContentId,
-    #[cbor(n(1), with = "minicbor::bytes")]
-    pub encoding_hash: Hash,
-    /// Each segment's [`crate::SegmentProgress::deficit`].
-    #[cbor(n(2), with = "crate::cbor::array_vec")]
-    pub deficits: PerSegment<u32>,
-    /// The play's latest acceptance, without which it ends at a takedown. Release 0.5.0 sends none.
-    #[n(3)]
-    pub acceptance: Option<Box<Signed<Acceptance>>>,
-}
-
-/// What an [`Acceptance`] of a play has in addition to that of a request.
+/// What an [`crate::Acceptance`] of a play has in addition to that of a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize, Encode, Decode)]
 pub struct PlayTerms {
-    /// See [`PlayRequest::position`].
+    /// See [`crate::PlayRequest::position`].
     #[n(0)]
     pub position: Duration,
     /// The time from the first deadline to the last segment's.

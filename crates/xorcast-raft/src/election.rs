@@ -14,7 +14,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::type_config::TypeConfigExt;
 use tokio::sync::watch;
 
-use crate::node::wait_for_metrics;
+use crate::metrics::wait_for_metrics;
 use crate::runtime::generate_random_u64;
 use crate::storage::{Raft, VoteWrite};
 use crate::types::{Application, TypeConfig};

@@ -15,6 +15,7 @@ mod confirmation_waits;
 mod election;
 mod lineage;
 mod log_feed;
+mod metrics;
 mod network;
 mod node;
 mod obstacle;

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
-use openraft::{Config, Instant, RaftMetrics, SnapshotPolicy};
+use openraft::{Config, Instant, SnapshotPolicy};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce, watch};
 use xorcast_archive::{Generation, Transport};
@@ -17,6 +17,7 @@ use xorcast_proto::ReplicaIndex;
 use crate::appender::Appender;
 use crate::commit_delay::CommitDelay;
 use crate::election::{CAMPAIGN_JITTER, HEARTBEAT_INTERVAL, LEADER_LEASE, are_heartbeats_enabled};
+use crate::metrics::wait_for_metrics;
 use crate::network::{PeerTransport, RaftNetwork};
 use crate::obstacle::Obstacle;
 use crate::proposer::ProposalQueue;
@@ -25,7 +26,7 @@ use crate::storage::{
     list_abandoned_states,
 };
 use crate::term_history::TermHistory;
-use crate::types::{Application, LogId, TypeConfig, Vote};
+use crate::types::{Application, LogId, Vote};
 
 /// The simulation compacts after few entries, so that its short runs transfer snapshots.
 const SNAPSHOT_ENTRY_COUNT: u64 = if cfg!(test) { 40 } else { 100_000 };
@@ -321,18 +322,6 @@ impl<A: Application> RaftNode<A> {
     pub(crate) fn get_own_index(&self) -> usize {
         self.network.own_index.0.into()
     }
-}
-
-/// Returns `None` if Raft stops first. Unlike [`Raft::wait`], it does not copy the metrics at each change.
-pub(crate) async fn wait_for_metrics<A: Application>(
-    raft: &Raft<A>,
-    is_reached: impl Fn(&RaftMetrics<TypeConfig>) -> bool,
-) -> Option<()> {
-    let mut receiver = raft.metrics();
-    while !is_reached(&receiver.borrow_and_update()) {
-        receiver.changed().await.ok()?;
-    }
-    Some(())
 }
 
 async fn wait_for_failure<A: Application>(raft: &Raft<A>) -> io::Error {

@@ -13,8 +13,9 @@ use xorcast_proto::ReplicaIndex;
 
 use crate::election::{MAX_CAMPAIGN_PAUSE, run_election_timer};
 use crate::lineage::{Lineage, Timeline, Witness};
+use crate::metrics::wait_for_metrics;
 use crate::network::{CONTROL_TIMEOUT, Request};
-use crate::node::{RaftNode, wait_for_metrics};
+use crate::node::RaftNode;
 use crate::obstacle::Obstacle;
 use crate::recovery_plan::{Poll, ReplicaPosition, Step};
 use crate::replay::DecodedLog;

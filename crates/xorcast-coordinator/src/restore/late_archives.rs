@@ -3,15 +3,13 @@
 //! The operator has accepted the loss of its writes. But no loss may revive a token, a key or an erased record, and an
 //! outdated cluster.toml must not replace the configuration of origins that only it has failed to reach.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
 use tokio::sync::watch;
 use xorcast_api::ArchiveTransport;
-use xorcast_archive::{ArchiveStatus, Generation, LogPosition, PullRequest, fetch_log};
+use xorcast_archive::{ArchiveStatus, Generation, PullRequest, fetch_log};
 use xorcast_config::{Address, ClusterConfig, TrustAnchors};
 use xorcast_control::{Command, Response, StoredConfig, VenueState};
 
@@ -20,34 +18,9 @@ use super::sources::{Source, SourceKind, parse_stored_config};
 use crate::context::Context;
 use crate::state_checks::check_manifests;
 
-/// An origin counts as waiting for this long after a refused pull. It repeats a pull after 0.1 s.
-const PULL_LIFETIME: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Keeps a log entry below a few megabytes.
 const MANIFESTS_PER_COMMAND: usize = 16;
-
-/// A generation's ID, and the last entry of an archive.
-type ArchiveId = (u64, Option<LogPosition>);
-
-#[derive(Default)]
-struct OriginState {
-    refused_at: Option<Instant>,
-    is_being_read: bool,
-    read_archive: Option<ArchiveId>,
-}
-
-#[derive(Default)]
-pub struct LateArchives {
-    origins: Mutex<BTreeMap<usize, OriginState>>,
-}
-
-impl LateArchives {
-    /// Returns a running origin whose archive the leader has yet to read.
-    pub fn find_waiting_origin(&self) -> Option<usize> {
-        let is_waiting = |state: &OriginState| state.refused_at.is_some_and(|time| time.elapsed() < PULL_LIFETIME);
-        self.origins.lock().iter().find(|(_, state)| is_waiting(state)).map(|(&index, _)| index)
-    }
-}
 
 /// Returns whether the replica may answer `request`, whose origin runs at `address`. Otherwise the leader starts to read
 /// the archive. An answer would make the origin set it aside.

@@ -20,7 +20,7 @@ use xorcast_net::get_timestamp;
 use xorcast_raft::{Application, ClusterIdentity, ReplayedLog, check_backup_identity, is_directory_unused};
 
 pub(crate) use self::erasure_tags::{build_tag_command, list_lost_erasures};
-pub(crate) use self::late_archives::{LateArchives, admit_pull};
+pub(crate) use self::late_archives::admit_pull;
 use self::selection::{is_discarded, list_losses, select_source};
 use self::sources::{Logs, Sources, parse_stored_config, read_sources};
 use crate::state_checks::check_manifests;

@@ -1,11 +1,10 @@
 //! Promise 2, for requests and plays, and the time limit of a decision.
 
-use super::envelope::{has_machine_stall, has_phone_fault, is_within_envelope};
+use super::envelope::{DEADLINE_S, has_machine_stall, has_phone_fault, is_within_envelope};
 use super::lost_radio::is_excused_by_lost_radio;
 use super::{Acceptance, Rule, Violations, find_acceptance, find_end};
 use crate::record::{Control, Event, Interval, MIN_MACHINE_STALL_S, NEVER, Record, Request, RequestKind};
 
-pub const DEADLINE_S: f64 = 20.0;
 /// The manual's 2.8 s, and the longest delay of a process that does not count as a stall of the machine.
 const DECISION_TIMEOUT_S: f64 = 2.8 + MIN_MACHINE_STALL_S;
 

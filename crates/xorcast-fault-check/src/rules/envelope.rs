@@ -2,6 +2,7 @@
 
 use crate::record::{ABSENT, Fault, FaultKind, Interval, Key, PhoneId, Record, Target};
 
+pub const DEADLINE_S: f64 = 20.0;
 /// The envelope's time between the faults of two servers. A fault's effects count as over after it.
 const FAULT_GAP_S: f64 = 9.0;
 pub const TOLERATED_STALL_S: f64 = 1.5;

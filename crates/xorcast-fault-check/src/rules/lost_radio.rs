@@ -1,8 +1,7 @@
 //! The manual's exception for a phone that loses its radio: the radio fails after the acceptance, and the phone's link
 //! or channel cannot carry what was missing at that time. Nothing here reads what arrived after the fault.
 
-use super::deadlines::DEADLINE_S;
-use super::envelope::TOLERATED_STALL_S;
+use super::envelope::{DEADLINE_S, TOLERATED_STALL_S};
 use super::{find_acceptance, find_end};
 use crate::record::{Event, Fault, Record, Request, RequestKind, Target};
 

@@ -6,6 +6,7 @@
 
 mod gate;
 mod http;
+mod revision_listener;
 mod stream;
 mod table;
 mod tls;
@@ -16,6 +17,7 @@ use std::time::Duration;
 
 pub use gate::WriteGate;
 pub use http::{ClientAddress, HttpListener, classify_request};
+pub use revision_listener::RevisionListener;
 use rustix::process::{Resource, getrlimit};
 pub use stream::AcceptedStream;
 pub use table::{ConnectionClass, ConnectionHandle};
