@@ -325,6 +325,10 @@ impl Planner {
             self.cell.requests[slot].allowances.restore_from(departed.allowances);
             is_released |= departed.is_released;
         }
+        // The request can have left before `peering off`.
+        if !self.cell.requests[slot].has_peering {
+            self.cell.requests[slot].allowances.airtime = 0;
+        }
         if !self.cell.requests[slot].is_active() {
             self.cell.requests[slot].stage = Stage::Activated;
         }
