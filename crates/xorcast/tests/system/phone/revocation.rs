@@ -35,7 +35,7 @@ async fn revocation_ends_requests_while_a_paused_replica_keeps_its_connection() 
     Ok(())
 }
 
-/// See journal/bugs/token-expiry-stalls-request.md. The origin is paused until the token has expired.
+/// See journal/bugs/token-expiry-stalls-request.md. The link to the origins is down until the token has expired.
 #[tokio::test]
 async fn accepted_request_outlasts_its_token_and_no_new_one_is_accepted() -> Result<()> {
     use xorcast_net::{Claims, Scope, Token, get_timestamp};
@@ -43,22 +43,19 @@ async fn accepted_request_outlasts_its_token_and_no_new_one_is_accepted() -> Res
     let _permit = acquire_cluster_permit().await;
     let venue = VenueParameters { cell_count: 1, deadline_s: 120.0, ..VenueParameters::reference(50) };
     let venue = VenueParameters { tolerated_cell_outages: 0, ..venue };
-    let mut cluster =
-        LocalCluster::start(ClusterOptions { origin_count: 1, ..ClusterOptions::new(XORCAST, venue) }).await?;
+    let cluster = LocalCluster::start(ClusterOptions::new(XORCAST, venue)).await?;
     cluster.operator.publish_clips([generate_clip("0", 0), generate_clip("1", 1)]).await?;
-    let phone = Phone::start(cluster.build_app_options(PHONE, 0)).await?;
-    wait_until("the connections", TIMEOUT, || async { Ok(phone.get_status().connected_replica_count == 3) }).await?;
-    cluster.pause_node(NodeId::Origin(0));
+    let (phone, is_link_up) = super::streams::start_app_without_origin(&cluster).await?;
     let request = phone.request_clip("0");
     request.wait_for_acceptance().await?;
     let claims = Claims::new(Scope::Phone(PHONE), Duration::from_secs(2));
-    phone
-        .update_credentials(cluster.setup.config.clone(), Token::issue(claims, &cluster.setup.coordinator.token_key))?;
+    let token = Token::issue(claims, &cluster.setup.coordinator.token_key);
+    phone.update_credentials(cluster.setup.config.clone(), token)?;
     tokio::time::sleep(claims.expires_at + Duration::from_secs(2) - get_timestamp()).await;
 
     let result = phone.request_clip("1").wait_for_acceptance().await;
     assert!(matches!(result, Err(RequestError::Unauthorized(_))), "{result:?}");
-    cluster.recover_node(NodeId::Origin(0)).await?;
+    is_link_up.send_replace(true);
     tokio::time::timeout(TIMEOUT, request.wait_for_clip()).await??;
     wait_until("the disconnection", TIMEOUT, || async { Ok(phone.get_status().connected_replica_count == 0) }).await
 }

@@ -29,7 +29,7 @@ async fn publish_segmented_clip(cluster: &LocalCluster, seed: u64) -> Result<()>
 }
 
 /// Returns a phone without a cache, and the switch of its link to the origins' fetch ports. The link is down at first.
-async fn start_app_without_origin(cluster: &LocalCluster) -> Result<(Phone, watch::Sender<bool>)> {
+pub(super) async fn start_app_without_origin(cluster: &LocalCluster) -> Result<(Phone, watch::Sender<bool>)> {
     let mut options = cluster.build_app_options(PHONE, 0);
     let is_link_up = watch::Sender::new(false);
     for origin in &mut options.cluster.origins {
