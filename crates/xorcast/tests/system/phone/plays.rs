@@ -232,3 +232,22 @@ async fn offline_play_is_readable_beside_a_paused_play_of_its_version() -> Resul
     assert!(tokio::time::timeout(TIMEOUT, response.bytes()).await?? == generate_clip("", 0).content);
     Ok(())
 }
+
+/// See journal/bugs/expired-token-ends-resumption.md.
+#[tokio::test]
+#[should_panic(expected = "the play does not resume")]
+async fn play_resumes_after_its_token_has_expired() {
+    use xorcast_net::{Claims, Scope, Token};
+
+    let _permit = acquire_cluster_permit().await;
+    let cluster = start_venue(SLOW_ORIGIN_MBIT_S).await.unwrap();
+    let phone = start_app(&cluster).await.unwrap();
+    let stream = phone.play_clip(CLIP_ID, false).wait_for_stream().await.unwrap();
+    stream.pause();
+    wait_for_open_requests(&cluster, 0).await.unwrap();
+    let token = Token::issue(Claims::new(Scope::Phone(PHONE), Duration::ZERO), &cluster.setup.coordinator.token_key);
+    phone.update_credentials(cluster.setup.config.clone(), token).unwrap();
+    let has_rejection = async || Ok(phone.get_status().rejection.is_some());
+    wait_until("the token's rejection", TIMEOUT, has_rejection).await.unwrap();
+    stream.resume(Duration::from_secs(100)).await.expect("the play does not resume");
+}
