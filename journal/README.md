@@ -30,6 +30,15 @@ The testers' scripts that these files mention are not in the repository.
 - [Requests are late when stalls coincide with a sharer loss at its limit](bugs/stalls-with-tolerated-sharer-loss.md)
 - [A phone without a radio is accepted before its link is measured](bugs/unmeasured-link-without-radio.md)
 - [A cache that is not verified within 2.8 s counts as intact](bugs/unverified-cache-counts-as-intact.md)
+- [A stall of a full Wi-Fi channel makes requests late](bugs/channel-stall-makes-requests-late.md)
+- [A delayed request for a rehearsal ends a later rehearsal](bugs/delayed-rehearsal-ends-later-one.md)
+- [After its token's expiry, a play ends at a jump or a long pause](bugs/expired-token-ends-resumption.md)
+- [Figures and messages of the pages mislead](bugs/figures-and-messages-mislead.md)
+- [After the loss of all of a cell's sharers, requests on slow links are late](bugs/loss-of-all-sharers.md)
+- [Retries delay accepted requests, and slow commits refuse low renditions](bugs/overload-delays-accepted-requests.md)
+- [Other phones' posters take a Wi-Fi channel from accepted requests](bugs/posters-bypass-channel.md)
+- [A phone with spare quota does not complete a spread clip](bugs/spare-quota-leaves-clip-incomplete.md)
+- [A phone's prefetches and seeks make its accepted request late](bugs/unbooked-prefetches-and-seeks.md)
 
 ## Limits
 
@@ -46,6 +55,100 @@ The manual states these, and their tests keep their assertions.
 
 ## Fixed
 
+- [Zeros within one video sample, or early in a program stream, passed the checks](bugs/zeros-within-a-sample.md)
+- [A wipe left the phone's token in a temporary file](bugs/wipe-leaves-token-file.md)
+- [A clip that became whole never played offline](bugs/whole-clip-lacks-pieces.md)
+- [A waiting `phase placement` ended a match that had been reopened](bugs/waiting-placement-overrides-live.md)
+- [`status --wait` succeeded while an archive was empty](bugs/wait-ignores-empty-archive.md)
+- [`status --wait` declared a stop safe that caused an outage](bugs/wait-declares-unsafe-stop.md)
+- [`clip publish URL` published responses that were not the file](bugs/url-response-is-not-the-file.md)
+- [Undoing a restore hid tokens, revived an erased phone, and needed a file from every origin](bugs/undone-restore-ignores-running-origins.md)
+- [Released and pinned URLs served withdrawn clips](bugs/unchecked-version-urls.md)
+- [After an origin's return, two origins served one Wi-Fi channel](bugs/two-origins-serve-one-channel.md)
+- [Two clients that trickled their bodies kept out all large writes](bugs/trickling-body-holds-memory.md)
+- [Two transcodings blocked every further publication at an origin](bugs/transcodings-block-publications.md)
+- [An accepted request stalled when its token expired](bugs/token-expiry-stalls-request.md)
+- [A change committed after its command had reported that nothing had changed](bugs/timed-out-change-commits-later.md)
+- [One replica's wrong clock ended embargoes and expired clips](bugs/tied-clock-ends-embargo.md)
+- [After a takedown, a jump or a pause ended an accepted play](bugs/takedown-ends-accepted-play.md)
+- [Converted SubRip files lost text and cues](bugs/subrip-conversion-loses-text.md)
+- [With slow syncs, no leader was ever elected](bugs/slow-sync-prevents-election.md)
+- [A slow origin disk blocked the recovery from a power failure](bugs/slow-origin-disk-blocks-recovery.md)
+- [One slow handshake made a phone's requests be refused for ever](bugs/slow-handshake-refuses-forever.md)
+- [`clip segment` skipped HLS videos, and changed a low rendition's type](bugs/segmentation-misreads-stored-copy.md)
+- [A second upgrade from 0.4.0 stopped the cluster, and the remedy lost writes](bugs/second-upgrade-conflicts.md)
+- [A second planner's partition was not taken over for 17 s](bugs/second-planner-cut-is-late.md)
+- [A burst of revocations could stop an origin's reads](bugs/revocations-stop-origin-reads.md)
+- [The list of revocations was always sent whole, and a long one was never returned](bugs/revocation-list-is-sent-whole.md)
+- [A resumed upload published the file's tail as the clip](bugs/resumed-upload-publishes-tail.md)
+- [A request that resumed after `peering off` got the radio again](bugs/resumed-request-regains-airtime.md)
+- [Origins did not follow an address that was edited for a restore](bugs/restored-move-is-not-followed.md)
+- [A restore without the origins revived retired keys, and hid tokens from a revocation](bugs/restore-without-origins-revives-credentials.md)
+- [A restore lost writes that all replicas had confirmed](bugs/restore-loses-confirmed-placement.md)
+- [A restore accepted another cluster's backup, and refused a new file system](bugs/restore-accepts-foreign-backup.md)
+- [A backlog of placement reports ended all commits](bugs/report-backlog-never-drains.md)
+- [A replacement, `clip segment` or an origin's restart ended an offline play](bugs/replacement-ends-offline-play.md)
+- [A restore missed a fan's second erasure, and a returning origin erased a fan's new record](bugs/repeated-erasure-misses-or-hits-returned-fan.md)
+- [A repeated erasure erased the fan's later record](bugs/repeated-erasure-erases-again.md)
+- [A read waited for ever after a refused jump](bugs/read-hangs-after-refused-booking.md)
+- [A repeated publication in one request undid a takedown](bugs/publication-ignores-idempotency-key.md)
+- [A publication in one request got 409 although nothing had overtaken it](bugs/publication-gets-false-conflict.md)
+- [A repeated `publish` of a directory publishes taken-down clips again](bugs/publication-after-takedown.md)
+- [Behind a load balancer, phones kept their connections to dead replicas](bugs/proxy-hides-dead-replica.md)
+- [Posters have no limit until the link is measured](bugs/posters-on-unmeasured-link.md)
+- [`phase placement` ended a paused play](bugs/placement-ends-paused-play.md)
+- [A publication from a pipe or a URL undid a takedown during the command](bugs/piped-publication-undoes-takedown.md)
+- [Phones never returned to a restarted origin](bugs/phones-never-return-to-origin.md)
+- [Phones crashed when the radio was disabled, and missed an added radio or added channels](bugs/phone-misses-configuration.md)
+- [`peering off` returned while a play still used the radio](bugs/peering-off-ignores-open-play.md)
+- [An offline play's URL hung beside a paused play of its version](bugs/paused-play-blocks-offline-play.md)
+- [A restore with an outdated `cluster.toml` stopped the moved origins, and revived a revoked token](bugs/outdated-file-replaces-moved-origins.md)
+- [Origins served taken-down and embargoed clips](bugs/origin-serves-withdrawn-clips.md)
+- [`config advertise --public` removed `direct`](bugs/omitted-venue-list-drops-direct.md)
+- [Every offline play repeated a hung CDN's timeout](bugs/offline-play-repeats-cdn-timeout.md)
+- [Watched clips left no space for an offline play or a fill](bugs/offline-play-keeps-watched-clips.md)
+- [An offline play's decision took 9 s on a dead network](bugs/offline-play-decision-is-late.md)
+- [An open play, or one reachable replica, kept expired clips on a phone](bugs/offline-expiry-conditions.md)
+- [A phone that has moved still reports its previous cell's radio](bugs/mover-claims-previous-radio.md)
+- [A replica without its snapshot served a partial state](bugs/missing-snapshot-empties-state.md)
+- [One clip's metadata made every listing fail](bugs/metadata-breaks-catalog-listing.md)
+- [A low rendition showed another video than its original](bugs/low-rendition-of-overwritten-file.md)
+- [Listed URLs followed the content ID, not the version](bugs/listed-url-names-content.md)
+- [A server at its file limit closed a client whose hello was 100 ms late](bugs/late-hello-is-evicted.md)
+- [A large upload on a slow link could never finish](bugs/large-upload-times-out.md)
+- [A killed app's play blocked `phase placement` for minutes](bugs/killed-play-blocks-operator.md)
+- [Two quick jumps froze Chromium for 90 s](bugs/jump-back-freezes-player.md)
+- [An interrupted publication left its copy of the clip](bugs/interrupted-publication-leaves-copy.md)
+- [An interrupted creation left a database that never opened](bugs/interrupted-creation-ruins-database.md)
+- [A generated poster overwrote an editor's later poster](bugs/generated-poster-overwrites-later-poster.md)
+- [A generated poster showed a scene that a recut had removed](bugs/generated-poster-outlasts-recut.md)
+- [Generated files had other tracks and colors than their video](bugs/generated-files-have-other-tracks-and-colors.md)
+- [Other phones' free fills took a whole Wi-Fi channel from an accepted request](bugs/free-fills-take-channel.md)
+- [A batch that ended in a forecast always got `missing_part`](bugs/forecast-batch-misses-part.md)
+- [A replica below its log floor restarted during every slow election](bugs/floor-timeout-ends-slow-election.md)
+- [ffmpeg could stop its origin, and some of its failures were silent](bugs/ffmpeg-without-memory-limit.md)
+- [A clip whose expiry was extended was not stored again](bugs/extended-expiry-not-refilled.md)
+- [An expired clip was admitted when the majority returned](bugs/expired-clip-served-after-outage.md)
+- [A batch above the subtitle limit ended all replicas, again at each start](bugs/excess-subtitles-exhaust-memory.md)
+- [An origin's errors were not JSON, and a refused body broke its connection](bugs/errors-differ-from-manual.md)
+- [An erased phone's ID stayed in the replicated state](bugs/erased-phone-stays-in-reservations.md)
+- [An erased phone enrolled again with another token, or by a late enrolment](bugs/erased-phone-enrols-again.md)
+- [One empty disk stopped a cluster that had grown from one host](bugs/empty-first-host-stops-grown-cluster.md)
+- [Origins deleted nothing while the catalog was empty](bugs/empty-catalog-keeps-removed-clips.md)
+- [After all state was discarded, the origins ignored every change of the configuration](bugs/discarded-state-keeps-origin-config.md)
+- [An origin kept writing to its deleted archive](bugs/deleted-archive-is-not-recreated.md)
+- [A delayed write of the dashboard overrode later ones](bugs/delayed-dashboard-write.md)
+- [A panic of an image decoder would abort the replicas in turn](bugs/decoder-panic-aborts-replicas.md)
+- [One damaged page of a crashed archive dropped its last confirmed write](bugs/damaged-last-commit-is-restored.md)
+- [A restore replayed a damaged archive](bugs/damaged-archive-is-restored.md)
+- [Phones missed a takedown while their planner was cut off from them](bugs/cut-planner-hides-takedown.md)
+- [A phone ID transmitted under another fan's consent](bugs/consent-passes-to-other-fan.md)
+- [After a conflict, a restore did not list a replacement that it discarded](bugs/conflict-restore-omits-replacement.md)
+- [A time or a cell under another column name was ignored](bugs/column-under-another-name.md)
+- [A `Close` that a partition lost was never repeated](bugs/close-lost-in-partition.md)
+- [Times, languages and numbers were stored as other values](bugs/clip-details-misread.md)
+- [Timeouts made phones leave a healthy CDN](bugs/cdn-timeouts.md)
+- [Downloads through a CDN continued after kickoff](bugs/cdn-download-outlasts-kickoff.md)
 - [A very slow link was filled with duplicates, and its request was late](bugs/very-slow-link-receives-duplicates.md)
 - [At a saturated origin, the pieces of replaced relays were fetched and never broadcast](bugs/replaced-relays-overload-origin.md)
 - [A play needs the rest of its clip after 18.2 s, and can do worse than a request](bugs/plays-need-last-segment-early.md)
