@@ -93,7 +93,6 @@ The manual states these, and their tests keep their assertions.
 - [A read waited for ever after a refused jump](bugs/read-hangs-after-refused-booking.md)
 - [A repeated publication in one request undid a takedown](bugs/publication-ignores-idempotency-key.md)
 - [A publication in one request got 409 although nothing had overtaken it](bugs/publication-gets-false-conflict.md)
-- [A repeated `publish` of a directory publishes taken-down clips again](bugs/publication-after-takedown.md)
 - [Behind a load balancer, phones kept their connections to dead replicas](bugs/proxy-hides-dead-replica.md)
 - [Posters have no limit until the link is measured](bugs/posters-on-unmeasured-link.md)
 - [`phase placement` ended a paused play](bugs/placement-ends-paused-play.md)
