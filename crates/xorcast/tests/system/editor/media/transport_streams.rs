@@ -155,11 +155,18 @@ async fn low_rendition_keeps_its_segments_if_its_stored_copy_is_purged_during_th
     let update = library.check_drafts(vec![xorcast_editor::Draft { file: None, ..drafts[0].clone() }], false).await?;
     let batch = library.check_drafts(drafts, false).await?;
     editor.run_line("update goal --low-rendition better.ts").await?;
-    // The end of a match purges only the versions that the allocation omits.
+    // A publication purges the retired versions that the allocation omits, once they exceed the catalog's limit.
     editor.cluster.operator.wait_for_allocation().await?;
-    for phase in [xorcast_api::Phase::Live, xorcast_api::Phase::Placement] {
-        api.set_phase(phase).await?;
+    let clip = xorcast_harness::ClipContent { clip_id: "other".into(), content: vec![1].into(), forecast_weight: 0.0 };
+    let other = editor.cluster.operator.upload_clip(clip).await?;
+    let clip_ids = Vec::from_iter((0..xorcast_proto::MAX_CLIP_COUNT / 2).map(|index| format!("other-{index}")));
+    let build_publication = |clip_id: &String| xorcast_api::Publication { clip_id: clip_id.clone(), ..other.clone() };
+    for _ in 0..2 {
+        api.publish_clips(&Vec::from_iter(clip_ids.iter().map(build_publication))).await?;
+        api.take_down_clips(&clip_ids).await?;
     }
+    api.publish_clips(&[other]).await?;
+    api.take_down_clips(&["other".into()]).await?;
     wait_until("the purge", TIMEOUT, async || Ok(api.get_playback(expected.content).await?.is_none())).await?;
     assert!(library.commit_batch(batch, drop).await.unwrap_err().is_version_conflict());
     let low = api.list_clips().await?.remove(0).low_rendition.unwrap();
