@@ -13,4 +13,4 @@ Such a link cannot replace the bus and the relays in a request's last seconds, s
 
 A lying holder would explain the second and third, but that was not confirmed.
 
-**Test.** `request_on_a_slow_link_with_an_intact_radio_is_served_in_time` (xorcast-sim) has the first three seeds, and is expected to fail.
+**Test.** `request_on_a_slow_link_with_an_intact_radio_is_served_in_time_*` (xorcast-sim) have the first three seeds. 17001050 is no longer late, and the other two are expected to fail.

@@ -50,5 +50,5 @@ A pause of all sharers within the stall tolerance is no loss, and a handshake co
 A phone with a round trip of 2 s (15004114) needs four round trips to connect and two to report its first measurement, and has 8 pieces on order meanwhile.
 Connecting at the acceptance, and letting the phone widen its own window, would remove that. [Another cause](first-measurements-overbook-bus.md) needs no fault of the cell.
 
-**Tests** in xorcast-sim. `fault_of_a_cell_makes_no_request_late_on_unequal_links` and `slow_link_stays_busy_after_a_fault_of_its_cell` have four and three seeds, and `slow_link_fetches_the_last_pieces_of_a_segment_after_a_fault_of_its_cell` has [16000197](late-long-plays.md).
-`fault_of_a_cell_makes_no_tap_late_on_a_link_that_barely_suffices` is expected to fail.
+**Tests** in xorcast-sim. `fault_of_a_cell_makes_no_request_late_on_unequal_links` and `slow_link_stays_busy_after_a_fault_of_its_cell` have one seed each, and `slow_link_fetches_the_last_pieces_of_a_segment_after_a_fault_of_its_cell` has [16000197](late-long-plays.md).
+Six further seeds passed only by an excuse that [the checker](../late-request-excuses.md) no longer has, and now show [the loss of all sharers](loss-of-all-sharers.md). `fault_of_a_cell_makes_no_tap_late_on_a_link_that_barely_suffices_*` are expected to fail.

@@ -14,4 +14,6 @@ Its first request is therefore decided without its rate.
 **Probable fix.** Hold such a request for up to about a second, and measure the link with a grant for its first pieces, as a prefetch does. That grant needs a rescue's priority to pass a saturated origin,
 and a phone with a round trip above about 0.3 s cannot answer within the decision's timeout. Since [the duplicates](very-slow-link-receives-duplicates.md) are gone, this is the main cause of late requests in the fault check without a radio.
 
+[That probe](../link-probe.md) now exists as a patch, with its measurements.
+
 **Test.** `slow_phone_without_a_radio_is_refused_or_served_in_time` (xorcast-sim) is expected to fail.

@@ -226,6 +226,13 @@ define_late_workloads! {
         generate_preset(Preset::RandomLinks, 17001011),
 }
 
+// journal/bugs/stopped-radio-counts-as-working.md
+define_late_workloads! {
+    "known bug: a radio that stops answering counts as working",
+    request_during_a_pause_of_the_radio_is_refused_or_served_in_time:
+        generate_preset(Preset::RandomRadioPauses, 81000031),
+}
+
 // journal/bugs/slow-link-with-intact-radio.md
 define_late_workloads! {
     "known bug: a slow link is late with an intact radio",
