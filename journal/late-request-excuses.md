@@ -37,6 +37,8 @@ A real run has no samples, so `check` takes every byte that is neither cached no
 | `random-link-slowdowns` | 4 | 33 | 7 | 4 |
 | `random-radio-pauses` | 13 | 131 | 0 | 61 |
 
+On the seeds of docs/performance.md, the failed ones rose from 1 to 7 of 100 for `random`, from 6 to 20 of 200 for `random-links`, and from 12 to 14 of 60 for `random-channels`. The earlier figures are those published with 0.5.0.
+
 Most of the third row is [unmeasured links](link-probe.md), and most of the last is [a new bug](bugs/stopped-radio-counts-as-working.md). `run` replays `link_rate`: one workload of 8 requests had the same 4 excused ones as in the simulator. It refuses `bus_pause`, because one radio process serves several cells.
 
 **Expected failures** now name one workload each. That showed three workloads that are not late (15004115, 17001050 and small-cell-300115), which became ordinary tests.
