@@ -13,7 +13,7 @@ Each process has one function. Only an accepted request, a play, and a stream or
 | --- | --- | --- |
 | Replica | `check_admission` | The committed catalog, with no time of that clip due |
 | Origin | `authorize_download` | A catalog of the last 15 s; for an offline play, of the last `max_offline_age_s`. The surveyor hands a catalog out only with a limit on its age |
-| Gateway | `authorize_read`, unless the read is an admission or a `HEAD` that the listing answers | A listing that a majority has confirmed during the read |
+| Gateway | `authorize_read`, unless the read is an admission or a `HEAD` that the listing answers | A majority's answer during the read ([exceptions](bugs/pin-check-stops-players.md)) |
 
 ## Options
 

@@ -204,5 +204,8 @@ pub enum CatalogMessage {
         query_id: u64,
         #[n(1)]
         is_known: bool,
+        /// This version and all earlier ones are taken down; `u32::MAX` unless the clip is listed. Release 0.5.0 sends none.
+        #[n(2)]
+        taken_down_version: Option<u32>,
     },
 }

@@ -142,8 +142,10 @@ fn fill_and_catalog_messages_match_their_vectors() {
     );
     let request = CatalogRequest::KnownClipId { query_id: 7, clip_id_hash: HASH };
     assert_encoding(PhoneMessage::Catalog(request), "820f 81 8203 82 07 5820H");
-    let answer = CatalogMessage::KnownClipId { query_id: 7, is_known: true };
+    let answer = CatalogMessage::KnownClipId { query_id: 7, is_known: true, taken_down_version: None };
     assert_encoding(CoordinatorMessage::Catalog(Box::new(answer)), "820f 81 8204 82 07 f5");
+    let answer = CatalogMessage::KnownClipId { query_id: 7, is_known: true, taken_down_version: Some(2) };
+    assert_encoding(CoordinatorMessage::Catalog(Box::new(answer)), "820f 81 8204 83 07 f5 02");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! The catalog as phones get it: a listing, and the posters that it names.
 
 use bytes::Bytes;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use xorcast_coding::{Listing, hash_bytes};
 use xorcast_proto::{
     CatalogMessage, CatalogRequest, Hash, ListedClip, ListedFile, ListedPoster, ListedSubtitles, ListingRevision,
@@ -9,7 +9,7 @@ use xorcast_proto::{
 };
 
 use super::VenueState;
-use super::catalog::VersionEntry;
+use super::catalog::{ClipEntry, VersionEntry};
 use crate::ClipVersion;
 
 /// A response ends with the bucket that reaches this size, so that it does not delay the phone's orders.
@@ -27,8 +27,8 @@ pub struct CatalogSnapshot {
     listing: Listing,
     /// Also has the subtitles.
     posters: FxHashMap<Hash, Bytes>,
-    /// Of the stored and the taken-down clips.
-    clip_id_hashes: FxHashSet<Hash>,
+    /// For each stored or taken-down clip, by the hash of its ID. See [`CatalogMessage::KnownClipId`].
+    taken_down_versions: FxHashMap<Hash, u32>,
 }
 
 impl CatalogSnapshot {
@@ -65,7 +65,9 @@ impl CatalogSnapshot {
                 CatalogMessage::CommittedSummary { query_id, summary: self.summary, queried_at: None }
             }
             CatalogRequest::KnownClipId { query_id, clip_id_hash } => {
-                CatalogMessage::KnownClipId { query_id, is_known: self.clip_id_hashes.contains(&clip_id_hash) }
+                let version = self.taken_down_versions.get(&clip_id_hash).copied();
+                let taken_down_version = Some(version.unwrap_or(u32::MAX));
+                CatalogMessage::KnownClipId { query_id, is_known: version.is_some(), taken_down_version }
             }
         }
     }
@@ -98,12 +100,16 @@ impl VenueState {
             is_live: self.is_match_in_progress(),
             is_closed: self.phase == crate::Phase::Closed,
         };
+        let describe_takedown = |(clip_id, clip): (&String, &ClipEntry)| {
+            let is_listed = self.get_current_version(clip_id).is_some();
+            (hash_bytes(clip_id.as_bytes()), if is_listed { clip.taken_down_version } else { u32::MAX })
+        };
         CatalogSnapshot {
             summary,
             valid_until: self.catalog.find_next_time(),
             listing,
             posters: posters.map(|(hash, poster)| (*hash, poster.data.clone())).chain(subtitles).collect(),
-            clip_id_hashes: self.catalog.clips.keys().map(|clip_id| hash_bytes(clip_id.as_bytes())).collect(),
+            taken_down_versions: self.catalog.clips.iter().map(describe_takedown).collect(),
         }
     }
 

@@ -161,3 +161,26 @@ fn taken_down_version_with_an_open_request_is_kept_but_not_filled() {
     let kept = xorcast_proto::KeptLength { content: clip.content, piece_count: entry.piece_count, min_piece_count: 0 };
     assert_eq!(assignment.kept_lengths, [kept]);
 }
+
+/// journal/bugs/pin-check-stops-players.md
+#[test]
+fn query_for_one_clip_names_its_taken_down_versions() {
+    let query_clip = |state: &VenueState| {
+        let request = CatalogRequest::KnownClipId { query_id: 0, clip_id_hash: xorcast_coding::hash_bytes(b"secret") };
+        match state.build_catalog_snapshot().answer_request(&request) {
+            CatalogMessage::KnownClipId { is_known, taken_down_version, .. } => (is_known, taken_down_version),
+            message => panic!("{message:?}"),
+        }
+    };
+    let mut state = VenueState::default();
+    assert_eq!(query_clip(&state), (false, Some(u32::MAX)));
+    publish_clip(&mut state, 1, 1, [Some(10), None]).unwrap();
+    assert_eq!(query_clip(&state), (true, Some(u32::MAX)));
+    state.apply(&Command::ApplyClipTimes { now: Timestamp(10) });
+    publish_clip(&mut state, 11, 2, [None, None]).unwrap();
+    assert_eq!(query_clip(&state), (true, Some(0)));
+    state.apply(&Command::TakeDown { clip_ids: vec!["secret".into()] });
+    assert_eq!(query_clip(&state), (true, Some(u32::MAX)));
+    publish_clip(&mut state, 12, 3, [None, None]).unwrap();
+    assert_eq!(query_clip(&state), (true, Some(2)));
+}

@@ -15,7 +15,7 @@ use xorcast_proto::{CatalogRequest, ListingRevision, RefusalReason, Timestamp};
 
 use super::confirmation::{ConfirmationRecord, UptimeSample};
 use super::{Catalog, State};
-use crate::RequestError;
+use crate::{ClipVersion, RequestError};
 
 /// After this long without an answer, the query is also sent to the next replica.
 pub(super) const QUERY_INTERVAL: Duration = Duration::from_millis(300);
@@ -28,7 +28,8 @@ pub(crate) const UNAVAILABLE: RequestError =
 pub(super) struct Currency {
     /// An answer also has the time at which the replica received the query.
     pub revision_queries: Queries<(ListingRevision, Option<Timestamp>)>,
-    pub clip_id_queries: Queries<bool>,
+    /// The fields of [`xorcast_proto::CatalogMessage::KnownClipId`].
+    pub clip_id_queries: Queries<(bool, Option<u32>)>,
     rejection: watch::Sender<Option<Rejection>>,
     /// The listing has every change that was committed before this time.
     synchronized_at: watch::Sender<Option<Timestamp>>,
@@ -107,6 +108,19 @@ impl Catalog {
     /// Returns whether a stored or a taken-down clip has `clip_id`. The listing has only the stored ones.
     /// The errors are those of [`Self::synchronize_listing`].
     pub(crate) async fn is_known_clip_id(&self, clip_id: &str) -> Result<bool, RequestError> {
+        Ok(self.query_clip(clip_id).await?.0)
+    }
+
+    /// Asks a majority whether `version` has been taken down before the call. Unlike [`Self::synchronize_listing`], whose
+    /// errors it has, it waits for no change of another clip, unless the replica runs release 0.5.0.
+    pub(crate) async fn query_takedown(&self, clip_id: &str, version: &ClipVersion) -> Result<bool, RequestError> {
+        if let (_, Some(taken_down_version)) = self.query_clip(clip_id).await? {
+            return Ok(version.version <= taken_down_version);
+        }
+        if self.synchronize_listing().await? { Ok(self.is_taken_down(clip_id, version)) } else { Err(UNAVAILABLE) }
+    }
+
+    async fn query_clip(&self, clip_id: &str) -> Result<(bool, Option<u32>), RequestError> {
         let clip_id_hash = hash_bytes(clip_id.as_bytes());
         let build_request = |query_id| CatalogRequest::KnownClipId { query_id, clip_id_hash };
         self.wait_for_answer(self.run_query(&self.0.currency.clip_id_queries, QUERY_INTERVAL, build_request)).await

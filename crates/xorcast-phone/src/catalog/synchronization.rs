@@ -47,8 +47,8 @@ impl Catalog {
     pub(crate) fn handle_message(&self, replica: ReplicaIndex, message: CatalogMessage) {
         let summary = match message {
             CatalogMessage::Poster { hash, data } => return self.0.poster_requests.complete_requests(hash, data),
-            CatalogMessage::KnownClipId { query_id, is_known } => {
-                return self.0.currency.clip_id_queries.complete_query(query_id, is_known);
+            CatalogMessage::KnownClipId { query_id, is_known, taken_down_version } => {
+                return self.0.currency.clip_id_queries.complete_query(query_id, (is_known, taken_down_version));
             }
             CatalogMessage::Summary(summary) => summary,
             CatalogMessage::CommittedSummary { query_id, summary, queried_at } => {

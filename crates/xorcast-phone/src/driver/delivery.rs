@@ -385,6 +385,10 @@ impl ClipSource for Arc<Driver> {
         Some(&self.catalog)
     }
 
+    fn get_max_offline_age(&self) -> std::time::Duration {
+        Driver::get_max_offline_age(self)
+    }
+
     fn get_sharing_state(&self) -> crate::gateway::SharingState {
         let Status { has_consent, is_sharing, .. } = *self.status.borrow();
         let uploaded_bytes = self.update_delivery(|delivery, _, _| delivery.get_uploaded_bytes());

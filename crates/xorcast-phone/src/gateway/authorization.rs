@@ -1,43 +1,92 @@
 //! Whether a new read may get a version that the phone holds, without an admission (journal/serving-rule.md).
 
 use hyper::StatusCode;
+use xorcast_net::{Rejection, TokenError};
 
 use super::pins::{Pin, PinKind};
 use super::response::HttpError;
 use super::source::RouteContext;
-use crate::ClipVersion;
 use crate::catalog::UNAVAILABLE;
 use crate::urls::VersionKey;
+use crate::{Catalog, RequestError};
 
 /// `pin` is the one that the URL has selected, if any.
 ///
-/// What the app holds outlasts everything, at its own URL. Any other read needs a listing with every change that was
-/// committed before it. The gateway's own pin then outlasts a replacement, and a copy without a pin nothing.
+/// What the app holds outlasts everything, at its own URL; the console's pin is its hold until a known takedown. Any
+/// other read asks a majority. The gateway's own pin then outlasts a replacement, and a copy without a pin nothing.
 pub(super) async fn authorize_read(
     context: &RouteContext,
     key: VersionKey,
-    version: &ClipVersion,
     pin: Option<&Pin>,
     is_catalog_url: bool,
 ) -> Result<(), HttpError> {
     let is_stream = pin.is_some_and(|pin| matches!(pin.kind, PinKind::Stream(_)));
-    let is_held_by_app = !is_catalog_url && (is_stream || context.registry.is_held_by_app(key));
-    let Some(catalog) = context.source.get_catalog().filter(|_| !is_held_by_app) else { return Ok(()) };
-    let check_listing = || {
-        let is_withdrawn = match pin {
-            Some(pin) => catalog.is_taken_down(&pin.clip_id, version),
-            None => catalog.find_listed_version(key).is_none(),
-        };
-        if is_withdrawn { Err(build_outdated_error()) } else { Ok(()) }
+    let is_held_by_app =
+        || is_stream || context.registry.is_held_by_app(key) || context.pins.find_pin(PinKind::Retained, key).is_some();
+    let Some(catalog) = context.source.get_catalog() else { return Ok(()) };
+    let is_served = match pin {
+        _ if !is_catalog_url && is_held_by_app() => true,
+        Some(pin) => !is_pin_taken_down(context, catalog, pin).await?,
+        None => is_listed(catalog, key).await?,
     };
-    // This refusal needs no network.
-    check_listing()?;
-    if !catalog.synchronize_listing().await? {
-        return Err(UNAVAILABLE.into());
+    if is_served { Ok(()) } else { Err(build_outdated_error()) }
+}
+
+async fn is_pin_taken_down(context: &RouteContext, catalog: &Catalog, pin: &Pin) -> Result<bool, RequestError> {
+    if catalog.is_taken_down(&pin.clip_id, &pin.version) {
+        return Ok(true);
     }
-    check_listing()
+    match catalog.query_takedown(&pin.clip_id, &pin.version).await {
+        // The pin's request outlasts the token, with which no replica can be asked. The rule of offline plays applies.
+        Err(RequestError::Unauthorized(Rejection::Token(TokenError::Expired)))
+            if catalog.find_confirmed_clip(&pin.clip_id, context.source.get_max_offline_age()).is_ok() =>
+        {
+            Ok(false)
+        }
+        result => result,
+    }
+}
+
+async fn is_listed(catalog: &Catalog, key: VersionKey) -> Result<bool, RequestError> {
+    if catalog.find_listed_version(key).is_none() {
+        return Ok(false);
+    }
+    if catalog.synchronize_listing().await? { Ok(catalog.find_listed_version(key).is_some()) } else { Err(UNAVAILABLE) }
 }
 
 pub(super) fn build_outdated_error() -> HttpError {
     HttpError::new(StatusCode::NOT_FOUND, "this clip version has been replaced or taken down; read the catalog again")
+}
+
+#[cfg(test)]
+mod tests {
+    use xorcast_phone_core::CompletedClip;
+    use xorcast_proto::{ContentId, Rendition, RequestSerial};
+
+    use crate::{ClipVersion, Phone, PhoneOptions};
+
+    /// journal/bugs/pin-check-stops-players.md
+    #[tokio::test]
+    async fn completed_clip_of_the_console_needs_no_majority_until_its_release() {
+        let directory = tempfile::tempdir().unwrap();
+        let phone = Phone::start(PhoneOptions::new_offline(directory.path())).await.unwrap();
+        let version = ClipVersion {
+            content: ContentId(0),
+            version: 1,
+            clip_hash: [0; 32],
+            size_bytes: 1,
+            media_type: Default::default(),
+        };
+        let buffer = crate::create_buffer(directory.path(), version.size_bytes).unwrap();
+        let completed = CompletedClip { clip: version, buffer, source_bytes: Default::default() };
+        let gateway = &phone.driver.gateway;
+        let clip = gateway.get_registry().register_clip(completed, Rendition::Original, None);
+        let url = clip.url.clone();
+        gateway.retain_clip(RequestSerial(1), "goal", clip);
+        gateway.end_retention(RequestSerial(1));
+        let client = xorcast_net::build_loopback_client();
+        assert_eq!(client.head(&url).send().await.unwrap().status(), 200);
+        assert_eq!(client.delete(&url).send().await.unwrap().status(), 204);
+        assert_eq!(client.head(&url).send().await.unwrap().status(), 404);
+    }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use hyper::Method;
@@ -33,6 +34,11 @@ pub trait ClipSource: Send + Sync + 'static {
 
     fn get_catalog(&self) -> Option<&Catalog> {
         None
+    }
+
+    /// Returns the configuration's `max_offline_age_s`.
+    fn get_max_offline_age(&self) -> Duration {
+        Duration::ZERO
     }
 
     fn get_sharing_state(&self) -> SharingState {

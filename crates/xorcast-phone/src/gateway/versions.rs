@@ -45,7 +45,7 @@ pub(super) async fn serve_version(
     let pin = stream_kind.into_iter().chain([PinKind::Version, PinKind::Retained]).find_map(find_pin);
     let reader = match pin {
         Some(pin) => {
-            authorize_read(context, key, &pin.version, Some(&pin), is_catalog_url).await?;
+            authorize_read(context, key, Some(&pin), is_catalog_url).await?;
             context.open_pinned_reader(pin)
         }
         None if is_catalog_url => {
@@ -73,7 +73,7 @@ pub(super) async fn serve_version(
         }
         None => {
             let reader = open_held_version(context, key)?;
-            authorize_read(context, key, &reader.version, None, is_catalog_url).await?;
+            authorize_read(context, key, None, is_catalog_url).await?;
             reader
         }
     };

@@ -183,7 +183,7 @@ impl Driver {
         ClipAssembler::new(content, manifest, self.storage.clone())
     }
 
-    fn get_max_offline_age(&self) -> Duration {
+    pub(super) fn get_max_offline_age(&self) -> Duration {
         Duration::from_secs(self.get_credentials().cluster.max_offline_age_s)
     }
 

@@ -6,7 +6,7 @@ use futures_util::future::try_join_all;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use xorcast_harness::{NodeId, PhoneOptions, wait_until};
-use xorcast_net::build_loopback_client;
+use xorcast_net::{Claims, Rejection, Scope, Token, TokenError, build_loopback_client};
 use xorcast_phone::{CatalogClip, Phone};
 
 use super::*;
@@ -333,5 +333,35 @@ async fn listed_urls_outlast_new_segments_and_the_subtitles_url_no_replacement()
     let replacement = publish_version(1).await?;
     assert_eq!(fetch_statuses(&reads).await?, [200, 200, 404]);
     assert_eq!(fetch_statuses(&[("GET", &replacement.subtitles[0].url)]).await?, [200]);
+    Ok(())
+}
+
+/// journal/bugs/pin-check-stops-players.md
+#[tokio::test]
+async fn pinned_url_outlasts_the_expiry_of_the_token_but_not_its_revocation() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let cluster = start_cluster(1).await?;
+    let options = cluster.build_app_options(PHONE, 0);
+    let phone = Phone::start(options.clone()).await?;
+    assert!(phone.get_catalog().wait_until_synchronized(TIMEOUT).await);
+    let url = phone.get_catalog().find_clip("0").unwrap().url;
+    build_loopback_client().get(&url).send().await?.error_for_status()?.bytes().await?;
+    let wait_for_rejection = async |error| {
+        let is_rejected = async || {
+            let status = phone.get_status();
+            Ok(status.rejection == Some(Rejection::Token(error)) && status.connected_replica_count == 0)
+        };
+        wait_until("the rejection", TIMEOUT, is_rejected).await
+    };
+
+    let claims = Claims::new(Scope::Phone(PHONE), Duration::from_secs(2));
+    phone.update_credentials(options.cluster.clone(), Token::issue(claims, &cluster.setup.coordinator.token_key))?;
+    wait_for_rejection(TokenError::Expired).await?;
+    assert_eq!(fetch_statuses(&[("GET", &url)]).await?, [200]);
+
+    cluster.operator.api.revoke_token(options.token.read_unverified_claims()?.id).await?;
+    phone.update_credentials(options.cluster, options.token)?;
+    wait_for_rejection(TokenError::Revoked).await?;
+    assert_eq!(fetch_statuses(&[("GET", &url)]).await?, [502]);
     Ok(())
 }
