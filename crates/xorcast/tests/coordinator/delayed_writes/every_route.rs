@@ -136,8 +136,13 @@ impl Fixture {
         let first_response = self.apply_write(server, write, Some(&name)).await?;
         // To a server, a request on a connection from before the later writes is one that has been delayed.
         let earlier_connection = self.connect(server).await?;
+        let state_after_write = self.observe_state().await?;
         later_writes().await?;
         let expected = self.observe_state().await?;
+        // No route lists the phones' tokens, so that case compares only the responses.
+        if write.path != "/v1/tokens" {
+            assert_ne!(expected, state_after_write, "`observe_state` misses the effect of the writes after {name}");
+        }
 
         let (status, body) = self.send_write(&earlier_connection, server, write, None).await?;
         assert!([200, 409, 503].contains(&status), "the delayed {name}: {status} {body}");
