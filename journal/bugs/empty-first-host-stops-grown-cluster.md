@@ -10,6 +10,6 @@ A model tester grew a cluster from one replica to three, and restarted the first
 
 **Remaining.** With its old `cluster.toml`, and no added replica that reaches it in those 2 s, the host has exactly the files and the inputs of a real first start, or of a reboot before the growth. No rule can tell them apart. The conflict then stops the cluster, and no write of the grown cluster is lost.
 
-**Test.** `first_host_on_an_empty_or_old_disk_rejoins_the_grown_cluster`.
+**Test.** `first_host_on_an_empty_or_old_disk_rejoins_the_grown_cluster`. For the remaining case, `first_host_on_an_empty_disk_serves_no_empty_catalog_while_the_added_replicas_are_down` is expected to fail.
 
 **Cost.** A cluster of one replica takes 2 s longer for its first start, and after a reboot or a restore.

@@ -57,16 +57,15 @@ async fn added_replicas_get_the_state_and_the_phones_and_outlast_the_first() {
     run_script(directory.path(), &format!("{FUNCTIONS}\n{script}\n{STOP_JOBS}"));
 }
 
-/// See journal/bugs/empty-first-host-stops-grown-cluster.md. The first host keeps the `cluster.toml` of one replica.
-#[tokio::test]
-async fn first_host_on_an_empty_or_old_disk_rejoins_the_grown_cluster() {
+/// Runs `script` after a cluster has grown to three replicas. The first host keeps the `cluster.toml` of one replica.
+async fn run_grown_cluster_script(script: &str) -> tempfile::TempDir {
     let (_permit, directory) = (crate::acquire_cluster_permit().await, tempfile::tempdir().unwrap());
     run_script(
         directory.path(),
         "xorcast init --coordinators 127.0.0.1 --origins 127.0.0.1 --typical-clip-bytes 20000",
     );
     assign_free_ports(directory.path());
-    let script = r#"
+    let setup = r#"
         first_host='coordinator-0 origin-0'
         for server in $first_host; do install_files $server; done
         cp -r hosts empty-image
@@ -77,15 +76,46 @@ async fn first_host_on_an_empty_or_old_disk_rejoins_the_grown_cluster() {
         xorcast config add-replicas 127.0.0.2 127.0.0.3
         for index in 1 2; do install_files coordinator-$index; start_server coordinator-$index; done
         xorcast status --wait; publish_clip goal
+    "#;
+    run_script(directory.path(), &format!("{FUNCTIONS}\n{setup}\n{script}\n{STOP_JOBS}"));
+    directory
+}
 
+/// See journal/bugs/empty-first-host-stops-grown-cluster.md.
+#[tokio::test]
+async fn first_host_on_an_empty_or_old_disk_rejoins_the_grown_cluster() {
+    let script = r#"
         for image in empty-image old-image; do
             stop_first_host; rm -r hosts/{coordinator,origin}-0 coordinator-0.log; cp -r $image/* hosts
             start_first_host
             wait_until "grep -q 'configuration has changed' coordinator-0.log"
+            # A conflict also ends the wait, so that the next line fails at once and not at the script's timeout.
             wait_until "xorcast status 2>&1 | grep -E '^0 .*(follower|leader)|conflicting histories'"
             if grep -E 'beginning (generation|a timeline)' coordinator-0.log; then false; fi
             xorcast clip list | grep goal
         done
     "#;
-    run_script(directory.path(), &format!("{FUNCTIONS}\n{script}\n{STOP_JOBS}"));
+    run_grown_cluster_script(script).await;
+}
+
+/// See journal/bugs/empty-first-host-stops-grown-cluster.md. The first host may refuse to answer.
+#[tokio::test]
+#[should_panic(expected = "known bug: the first host of a grown cluster starts alone")]
+async fn first_host_on_an_empty_disk_serves_no_empty_catalog_while_the_added_replicas_are_down() {
+    let script = r#"
+        stop_first_host; for index in 1 2; do stop_process ${pids[coordinator-$index]}; done
+        rm -r hosts/{coordinator,origin}-0; cp -r empty-image/* hosts
+        start_first_host
+        old_options='--config empty-image/coordinator-0/cluster.toml'
+        if xorcast status --wait 60s $old_options && xorcast clip list $old_options > output.txt; then
+            mv output.txt clips.txt
+        fi
+    "#;
+    let directory = run_grown_cluster_script(script).await;
+    if let Ok(clips) = std::fs::read_to_string(directory.path().join("clips.txt")) {
+        assert!(
+            clips.contains("goal"),
+            "known bug: the first host of a grown cluster starts alone, and lists {clips:?}"
+        );
+    }
 }
