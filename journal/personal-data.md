@@ -17,7 +17,7 @@ because the tokens of `init` are unlisted, and "not a staff token" would have le
 | The revoked token's ID | The backup can have an earlier token of the phone. An ordinary revocation would also erase |
 | **A marker of the record's first token ID** | Chosen. It is random, equal in every backup of the record, and differs for a fan who returns |
 
-None of the others was built. The handler commits the erasure twice, 1.5 s apart, because a connected phone can enrol until its revocation has closed the connection.
+None of the others was built. Below command level 2, the handler commits the erasure twice, 1.5 s apart, because a connected phone can enrol until its revocation has closed the connection.
 
 **The marker alone was not enough.** An erasure that finds no record, or another one than an earlier history has, [was not repeated](bugs/undone-restore-ignores-running-origins.md). So it also revokes a *tag*: a hash of the phone's ID and of the number of its earlier erasures,
 with the key of the viewers' hashes, which is in no log or backup, and which a rotation keeps. A restore erases the phones whose tags are new to it. The marker stays for erasures by 0.5.0. The first version [had no such number](bugs/repeated-erasure-misses-or-hits-returned-fan.md).

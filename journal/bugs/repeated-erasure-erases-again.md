@@ -6,7 +6,7 @@ A model tester found it on real processes. `DELETE /v1/phones/17` was repeated w
 
 **Cause.** A list named the commands whose write IDs are recorded, and lacked `ErasePhone`. The erasure had no target either, so a delayed one did the same. A repeated revocation likewise suspended a renewal that had been resumed, and a repeated request for a rehearsal ended a later one.
 
-**Fix.** The list now names the exceptions. The handler's second commit has a derived ID, and a repetition makes it only for a record without a valid token. The target is one byte of the ID's hash, because the state must not name an erased phone. One target for all would make parallel erasures conflict, and so did the ID's low byte for IDs that end in zeros. Both apply from command level 2.
+**Fix.** The list now names the exceptions. The target is one byte of the ID's hash, because the state must not name an erased phone. One target for all would make parallel erasures conflict, and so did the ID's low byte for IDs that end in zeros. Both apply from command level 2.
 
 **Cost.** Two concurrent erasures conflict with a probability of 1 in 256, and one gets a 503.
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use xorcast_api::{BatchPart, Clip, Forecast, Poster, Publication};
 use xorcast_coding::VerifyingKey;
-use xorcast_proto::{ContentId, PhoneId};
+use xorcast_proto::ContentId;
 
 use super::VenueState;
 use super::staged_parts::list_details;
@@ -59,6 +59,11 @@ impl AppliedWrites {
     }
 }
 
+/// Returns the ID that is recorded after `write_id` if its erasure has found a record.
+fn derive_erased_record_id(write_id: WriteId) -> WriteId {
+    *xorcast_coding::hash_bytes(&write_id).first_chunk().expect("a hash is longer than a write ID")
+}
+
 impl VenueState {
     pub fn has_applied_write(&self, write_id: WriteId) -> bool {
         self.applied_writes.write_ids.contains(&write_id)
@@ -100,10 +105,9 @@ impl VenueState {
         self.catalog.validate_subtitle_total(changes.into_iter())
     }
 
-    /// Returns whether `phone` has a record, but no recorded connection with a valid token.
-    pub fn has_record_without_token(&self, phone: PhoneId) -> bool {
-        let token_id = self.attendance.get_token_id(phone);
-        self.has_phone_record(phone) && token_id.is_none_or(|id| self.revoked_token_ids.contains(&id))
+    /// Returns whether the write with `write_id` was an erasure that has found a record. Command level 1 does not store it.
+    pub fn has_erased_record(&self, write_id: WriteId) -> bool {
+        self.has_applied_write(derive_erased_record_id(write_id))
     }
 
     /// Returns whether `command` is an API write that has already been applied.
@@ -136,6 +140,7 @@ impl VenueState {
         }
         self.check_conditions(conditions)?;
         let match_number = self.get_match_number();
+        let erases_record = matches!(command, &Command::ErasePhone(phone) if self.has_phone_record(phone));
         let result = match conditions.batch_part {
             None | Some(BatchPart { part_index: 0, is_last: true, .. }) => {
                 self.apply_unless_superseded(base_revision, command, conditions)
@@ -151,6 +156,9 @@ impl VenueState {
         }
         if let (Some(write_id), Ok(response)) = (write_id, &result) {
             self.applied_writes.record_write(write_id, response);
+            if erases_record {
+                self.applied_writes.record_write(derive_erased_record_id(write_id), response);
+            }
         }
         result
     }

@@ -295,6 +295,25 @@ fn repeated_or_delayed_erasure_keeps_a_later_enrolment() {
     assert!(state.has_phone_record(phone));
 }
 
+/// See journal/bugs/repeated-erasure-reports-no-record.md.
+#[test]
+fn commit_of_an_erasure_stores_whether_the_phone_had_a_record() {
+    let (mut state, phone) = (create_current_state(), PhoneId(17));
+    let enrolment =
+        Command::Enrol { phone, ticket_cell: xorcast_proto::CellId(0), quota_bytes: 1, options: Default::default() };
+    let erase_phone = |state: &mut VenueState, write_id| {
+        let conditions = WriteConditions { write_id: Some(write_id), ..Default::default() };
+        assert_eq!(state.apply(&create_write(state, conditions, Command::ErasePhone(phone))), Response::Done);
+        state.has_erased_record(write_id)
+    };
+    assert!(!erase_phone(&mut state, [1; 16]));
+    state.apply(&enrolment);
+    assert!(!erase_phone(&mut state, [1; 16]), "the repetition reports a later record");
+    assert!(erase_phone(&mut state, [2; 16]));
+    assert!(!erase_phone(&mut state, [3; 16]));
+    assert!(erase_phone(&mut state, [2; 16]), "the repetition reports no record");
+}
+
 #[test]
 fn erasures_of_ids_with_equal_low_bits_rarely_conflict() {
     let mut state = create_current_state();

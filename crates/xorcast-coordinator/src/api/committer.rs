@@ -80,10 +80,10 @@ impl Committer {
         Ok(())
     }
 
-    /// Makes the next commit a write of its own, which follows those that this replica has applied.
+    /// Makes the next commit a write without an ID, which follows those that this replica has applied.
     pub fn begin_next_write(&mut self) {
         self.base_revision = self.context.venue.read_state().get_write_revision();
-        self.set_write_id(self.conditions.write_id.and_then(|id| blake3::hash(&id).as_bytes().first_chunk().copied()));
+        self.set_write_id(None);
     }
 
     /// Makes every check that can keep `command` out of the log.

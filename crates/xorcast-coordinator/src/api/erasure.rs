@@ -26,27 +26,20 @@ pub async fn erase_phone(
     wait_for_attendance(&context).await;
     // From command level 2, an enrolment needs a valid token, so the first write is the whole erasure.
     let can_enrol_late = *context.venue.command_level.lock() < CommandLevel::VERSION_0_6;
-    let had_record = match committer.is_repeated() {
-        false => context.venue.read_state().has_phone_record(phone),
-        // The first attempt can have ended before its second commit. A record with a valid token is a later one.
-        true => can_enrol_late && context.venue.read_state().has_record_without_token(phone),
-    };
     let is_repeated = committer.is_repeated();
+    let had_record = !is_repeated && context.venue.read_state().has_phone_record(phone);
     committer.commit_command(Command::ErasePhone(phone)).await?;
     // The first attempt can have ended before its tag, but a further tag must not cover a later record.
     if !is_repeated || !context.venue.read_state().has_phone_record(phone) {
         let tag_command = build_tag_command(&context.secrets, &context.venue.read_state(), phone);
         wait_for_commit(context.proposer.commit_command(&tag_command)).await?;
     }
-    committer.begin_next_write();
-    if committer.is_repeated() {
+    if committer.conditions.write_id.is_some_and(|write_id| context.venue.read_state().has_erased_record(write_id)) {
         return Ok(Json(Erasure { had_record: true }));
     }
-    if had_record {
-        // Otherwise the second write only tells a repeated request that there was a record.
-        if can_enrol_late {
-            tokio::time::sleep(DISCONNECTION_DELAY).await;
-        }
+    if had_record && can_enrol_late {
+        committer.begin_next_write();
+        tokio::time::sleep(DISCONNECTION_DELAY).await;
         committer.commit_command(Command::ErasePhone(phone)).await?;
     }
     Ok(Json(Erasure { had_record }))
