@@ -3,14 +3,15 @@
 use serde::{Deserialize, Serialize};
 use xorcast_admission::{Booking, CellLoad, Reservation, ReservationState, ScenarioLoad, SilentWork};
 use xorcast_control::{
-    AnonymousReport, Command, Forecast, Phase, Response, StoredConfig, VenueState, decode_stored, encode_stored,
+    AnonymousReport, Command, CommandLevel, Forecast, Phase, Response, StoredConfig, VenueState, WriteConditions,
+    decode_stored, encode_stored,
 };
 use xorcast_proto::*;
 
 use crate::venue::create_publication;
 
 /// Returns commands that an empty state accepts in this order.
-pub fn list_applicable_commands() -> Vec<Command> {
+fn list_applicable_commands() -> Vec<Command> {
     let (mut commands, mut state) = (list_commands(), VenueState::default());
     state.apply(&commands[0]);
     commands.insert(1, state.compute_allocation(&VenueParameters::reference(50)));
@@ -19,11 +20,13 @@ pub fn list_applicable_commands() -> Vec<Command> {
 
 #[test]
 fn commands_and_the_state_survive_their_encoding() {
-    let mut state = VenueState::default();
-    for command in list_applicable_commands() {
-        assert_eq!(decode_stored::<Command>(&encode_stored(&command)).unwrap(), command);
-        assert!(!matches!(state.apply(&command), Response::Rejected(_)), "{command:?}");
-        assert_eq!(decode_stored::<VenueState>(&encode_stored(&state)).unwrap(), state);
+    for commands in [list_applicable_commands(), list_level_2_commands()] {
+        let mut state = VenueState::default();
+        for command in commands {
+            assert_eq!(decode_stored::<Command>(&encode_stored(&command)).unwrap(), command);
+            assert!(!matches!(state.apply(&command), Response::Rejected(_)), "{command:?}");
+            assert_eq!(decode_stored::<VenueState>(&encode_stored(&state)).unwrap(), state);
+        }
     }
 }
 
@@ -176,5 +179,46 @@ fn list_commands() -> Vec<Command> {
             content,
             Signed::new(create_publication("a", 0, None).manifest.payload, [[7; 32]; 2]),
         )]),
+    ]
+}
+
+/// Returns commands that an empty state accepts in this order. They use each variant and field that command level 2 adds.
+pub fn list_level_2_commands() -> Vec<Command> {
+    let (phone, now, token_ids) = (PhoneId(7), Timestamp(20_000_000), (4, Some(3)));
+    let enrolment =
+        Command::Enrol { phone, ticket_cell: CellId(2), quota_bytes: 1_000_000, options: Default::default() };
+    let create_write = |id_byte, is_generated, command| Command::ApiWrite {
+        base_revision: u64::MAX,
+        conditions: Box::new(WriteConditions { write_id: Some([id_byte; 16]), is_generated, ..Default::default() }),
+        command: Box::new(command),
+    };
+    let details = xorcast_api::ClipDetails { title: Some("1:0".into()), ..Default::default() };
+    let update = xorcast_api::ClipUpdate { clip_id: "a".into(), version: 1, manifest: None, details };
+    vec![
+        Command::RaiseCommandLevel(CommandLevel::VERSION_0_6),
+        Command::Publish(vec![create_publication("a", 0, Some(2.0)), create_publication("b", 1, None)]),
+        // The state records returned phones and kept tokens only after a restore.
+        Command::Restore { restored_at: now, now },
+        Command::ConfirmRestore,
+        Command::RecordPhoneTokenRequest { token_id: token_ids.0, phone, now },
+        Command::WithToken { token_ids, command: Box::new(enrolment) },
+        Command::RecordAttendance { now, phones: vec![(phone, token_ids)] },
+        Command::Admit {
+            request: RequestId { phone, serial: RequestSerial(3) },
+            clip_id: "a".into(),
+            content: Some(ContentId(0)),
+            deadline: now + std::time::Duration::from_secs(20),
+            booking: None,
+            play: None,
+            channel_booking: None,
+            requested_at: Some(now),
+        },
+        create_write(1, false, Command::SetForecast(vec![Forecast { clip_id: "a".into(), forecast_weight: 3.0 }])),
+        create_write(2, true, Command::UpdateClips(vec![update])),
+        Command::CancelWrite([3; 16]),
+        Command::RevokeToken { token_id: 9, kept_token_ids: vec![8], keeps_phone_tokens: false },
+        Command::TakeDown { clip_ids: vec!["b".into()] },
+        Command::BeginDay { now: now + std::time::Duration::from_hours(24) },
+        create_write(4, false, Command::ErasePhone(phone)),
     ]
 }
