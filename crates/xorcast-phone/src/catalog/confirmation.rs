@@ -137,6 +137,16 @@ impl Catalog {
 }
 
 #[cfg(test)]
+impl Catalog {
+    /// Replaces the listing with `clip`, as if a majority had just confirmed that.
+    pub(crate) fn set_confirmed_clip(&self, clip: ListedClip) {
+        self.0.state.send_modify(|state| state.listing = [clip].into_iter().collect());
+        let cluster_time = xorcast_net::get_timestamp();
+        self.record_confirmation(ConfirmationRecord { queried_at: UptimeSample::read_current(), cluster_time });
+    }
+}
+
+#[cfg(test)]
 mod tests {
     use super::*;
 

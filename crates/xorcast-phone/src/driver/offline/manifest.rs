@@ -60,3 +60,75 @@ impl Driver {
         Err(describe_failure(format!("no origin has sent the manifest within {DECISION_TIMEOUT:?}")))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+    use std::time::Duration;
+
+    use rustix::net::sockopt::{Timeout, set_socket_timeout};
+    use xorcast_config::Address;
+    use xorcast_proto::{ListedClip, ListedFile};
+
+    use super::*;
+    use crate::{OfflineRefusal, Phone, PhoneOptions};
+
+    /// Changes `address` to that of a server that answers no connection.
+    fn bind_silent_server(address: &mut Address) -> TcpListener {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        set_socket_timeout(&listener, Timeout::Recv, Some(Duration::from_secs(30))).unwrap();
+        *address = Address::new("127.0.0.1", listener.local_addr().unwrap().port());
+        listener
+    }
+
+    fn create_listed_clip() -> ListedClip {
+        let original = ListedFile {
+            content: ContentId(0),
+            clip_hash: [1; 32],
+            size_bytes: 3_000_000,
+            media_type: Default::default(),
+            source_piece_counts: [2233].into_iter().collect(),
+            extents: None,
+        };
+        ListedClip {
+            clip_id: "goal".into(),
+            version: 1,
+            title: None,
+            duration: None,
+            poster: None,
+            original,
+            low_rendition: None,
+            taken_down_version: 0,
+            publication_index: 0,
+            expires_at: None,
+            metadata: None,
+            subtitles: None,
+        }
+    }
+
+    /// See journal/bugs/offline-play-decision-is-late.md.
+    #[tokio::test(start_paused = true)]
+    async fn play_asks_every_hung_origin_and_is_refused_within_3_s() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut options = PhoneOptions::new_offline(directory.path());
+        let config = &mut options.cluster;
+        config.origins.push(config.origins[0].clone());
+        let origins =
+            Vec::from_iter(config.origins.iter_mut().map(|origin| bind_silent_server(&mut origin.http_address)));
+        let _replicas = Vec::from_iter(
+            config.coordinators.iter_mut().map(|replica| bind_silent_server(&mut replica.phone_address)),
+        );
+        let phone = Phone::start(options).await.unwrap();
+        phone.get_catalog().set_confirmed_clip(create_listed_clip());
+
+        let started_at = Instant::now();
+        let error = phone.play_offline_clip("goal", false).wait_for_acceptance().await.unwrap_err();
+        let elapsed = started_at.elapsed();
+        assert!(matches!(error, RequestError::Offline(OfflineRefusal::Incomplete { .. })), "{error}");
+        assert!((DECISION_TIMEOUT..Duration::from_secs(3)).contains(&elapsed), "the decision took {elapsed:?}");
+        // `accept` blocks the runtime's only thread, so the phone cannot connect after its decision.
+        for (index, origin) in origins.iter().enumerate() {
+            assert!(origin.accept().is_ok(), "the phone has not connected to origin {index}");
+        }
+    }
+}

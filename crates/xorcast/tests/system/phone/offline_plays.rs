@@ -2,9 +2,10 @@
 
 use xorcast_api::{Phase, Publication};
 use xorcast_harness::{NodeId, ProcessKind, wait_until};
-use xorcast_net::build_loopback_client;
+use xorcast_net::{HANDSHAKE_TIMEOUT, build_loopback_client};
 use xorcast_phone::{Clip, OfflineRefusal, Phone, RefusalReason, RequestError, damage_cache};
 use xorcast_proto::Playback;
+use xorcast_proto::timing::DECISION_TIMEOUT;
 
 use super::*;
 
@@ -105,7 +106,7 @@ async fn cached_clip_plays_without_an_origin_during_a_match_until_its_pieces_are
     Ok(())
 }
 
-/// See journal/bugs/offline-play-decision-is-late.md.
+/// See journal/bugs/offline-play-decision-is-late.md. A unit test checks the limit of 3 s in virtual time.
 #[tokio::test]
 async fn hung_origins_delay_no_decision_and_a_late_manifest_starts_the_next_play() -> Result<()> {
     let _permit = acquire_cluster_permit().await;
@@ -113,17 +114,23 @@ async fn hung_origins_delay_no_decision_and_a_late_manifest_starts_the_next_play
     let mut cluster =
         LocalCluster::start(ClusterOptions { origin_count: 2, ..ClusterOptions::new(XORCAST, venue) }).await?;
     publish_reordered_clip(&cluster).await?;
-    let phone = start_filled_phone(&cluster, 0).await?;
     let origins = cluster.list_nodes(ProcessKind::Origin);
     for &origin in &origins {
+        // A new phone has no late manifest of an earlier play.
+        let phone = start_filled_phone(&cluster, 0).await?;
         cluster.pause_node(origin);
-        phone.play_offline_clip("0", false).wait_for_acceptance().await?;
+        // The last attempt ends before the first one's connection to the paused origin has failed.
+        wait_until("an acceptance", HANDSHAKE_TIMEOUT - DECISION_TIMEOUT, async || {
+            Ok(phone.play_offline_clip("0", false).wait_for_acceptance().await.map(|_| true)?)
+        })
+        .await?;
         cluster.recover_node(origin).await?;
+        phone.stop().await?;
     }
 
+    let phone = start_filled_phone(&cluster, 0).await?;
     origins.iter().for_each(|&origin| cluster.pause_node(origin));
-    // The limit is 3 s, and the rest allows for a loaded machine.
-    assert!(tokio::time::timeout(Duration::from_secs(4), is_incomplete(&phone)).await?);
+    assert!(is_incomplete(&phone).await);
     // Each manifest arrives after the refusal of its play, and no origin answers during a decision.
     for _ in 0..5 {
         cluster.recover_nodes(ProcessKind::Origin, false).await?;
