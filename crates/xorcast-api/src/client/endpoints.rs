@@ -94,12 +94,18 @@ impl ApiClient {
         if phase != Phase::Placement {
             return Ok(self.set_phase(phase).await?);
         }
-        match self.clone().with_wait_timeout(Duration::ZERO, |_| ()).set_phase(phase).await {
-            Err(ApiError::Waiting { .. } | ApiError::Unresolved { .. }) => self.set_phase(Phase::Closed).await?,
+        let is_repeated = match self.clone().with_wait_timeout(Duration::ZERO, |_| ()).set_phase(phase).await {
+            Err(ApiError::Waiting { .. } | ApiError::Unresolved { .. }) => false,
+            // The later write can be the closing by an earlier attempt with this key. Otherwise the closing fails too.
+            Err(ApiError::Rejected { code: Some(ErrorCode::LaterWrite), .. }) if self.idempotency_key.is_some() => true,
             result => return Ok(result?),
-        }
+        };
+        self.set_phase(Phase::Closed).await?;
         // Each attempt during the wait would otherwise follow the writes before it, such as a return to `live`.
         let client = self.clone().with_base_revision(self.fetch_write_revision().await?);
+        if is_repeated && self.get_status().await?.phase == Phase::Live {
+            return Err(PhaseError::Superseded(Phase::Live));
+        }
         on_close();
         match client.set_phase(phase).await {
             Err(ApiError::Rejected { code: Some(ErrorCode::LaterWrite), .. }) => match self.get_status().await?.phase {

@@ -121,6 +121,10 @@ impl CheckedClip {
         video.choose_low_kbit_s().map(|kbit_s| (video, kbit_s))
     }
 
+    fn count_stored_poster_bytes(&self) -> usize {
+        self.current.as_ref().and_then(|clip| clip.poster_bytes).unwrap_or(0)
+    }
+
     fn has_poster(&self) -> bool {
         let is_kept = |clip: &Clip| clip.poster_bytes.is_some() && (self.is_unchanged || !clip.has_generated_poster);
         self.details.poster.is_some() || self.current.as_ref().is_some_and(is_kept)
@@ -142,7 +146,8 @@ impl Batch {
         }
         let mut tasks = Vec::new();
         for (index, clip) in self.clips.iter().enumerate() {
-            let needs_poster = !clip.has_poster() && self.free_poster_bytes >= MAX_SCALED_BYTES;
+            let has_space = self.free_poster_bytes >= MAX_SCALED_BYTES || clip.count_stored_poster_bytes() > 0;
+            let needs_poster = !clip.has_poster() && has_space;
             let low_kbit_s = clip.plan_low_rendition().filter(|_| self.clips.len() > 1).map(|(_, kbit_s)| kbit_s);
             let video = Video::from_clip(clip).filter(|_| needs_poster || low_kbit_s.is_some());
             tasks.extend(video.map(|video| (index, video, needs_poster, low_kbit_s)));
@@ -162,9 +167,11 @@ impl Batch {
         on_event(PublicationEvent::StageEnded);
         for (index, poster, low) in results {
             let clip = &mut self.clips[index];
+            // A generated poster replaces that of the previous version.
+            let available_bytes = self.free_poster_bytes + clip.count_stored_poster_bytes();
             match poster {
-                Some(Ok(poster)) if poster.data.len() <= self.free_poster_bytes => {
-                    self.free_poster_bytes -= poster.data.len();
+                Some(Ok(poster)) if poster.data.len() <= available_bytes => {
+                    self.free_poster_bytes = available_bytes - poster.data.len();
                     clip.details.poster = Some(poster);
                 }
                 Some(Err(error)) => self.warnings.push(describe_failure("poster", &clip.clip_id, &error)),

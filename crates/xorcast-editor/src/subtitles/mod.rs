@@ -56,7 +56,9 @@ fn find_language(file_name: &str) -> Option<String> {
         |tag: &String| is_language_tag(tag) && (tag.len() == 2 || MediaType::from_extension(tag).is_none());
     let language = suffixes.rsplit('.').find(|suffix| !is_flag(suffix)).map(|suffix| suffix.replace('_', "-"));
     let hindi = suffixes.rsplit('.').take_while(is_flag).find(|flag| flag.eq_ignore_ascii_case("hi"));
-    language.filter(is_language).or(hindi.map(str::to_owned))
+    // Almost any word of three letters has the shape of a language tag, so it does not turn `hi` into a flag.
+    let precedes_hindi = |tag: &String| hindi.is_some() && tag.len() == 3;
+    language.filter(|tag| is_language(tag) && !precedes_hindi(tag)).or(hindi.map(str::to_owned))
 }
 
 #[cfg(test)]
@@ -81,6 +83,7 @@ mod tests {
             ("why?.en.sdh.srt", "en"),
             ("a.en_US.hi.forced.srt", "en-US"),
             ("a.hi.srt", "hi"),
+            ("fcb.vs.bvb.hi.srt", "hi"),
             ("a.sdh.srt", "und"),
             ("a.mov.srt", "und"),
             ("en.srt", "und"),

@@ -288,6 +288,26 @@ async fn write_that_ends_at_its_timeout_is_cancelled_unless_it_has_been_applied(
     Ok(())
 }
 
+/// See journal/bugs/regressions-of-publishing-fixes.md. The first attempt has closed the match, and lost its connection.
+#[tokio::test]
+async fn repeated_change_to_placement_continues_after_its_own_closing_but_not_after_a_later_phase() -> Result<()> {
+    let cluster = start_cluster(1).await?;
+    let api = &cluster.operator.api;
+    for (key, expected_phase) in [("first", Phase::Placement), ("second", Phase::Live)] {
+        api.set_phase(Phase::Live).await?;
+        let revision = api.fetch_write_revision().await?;
+        let create_attempt = || api.clone().with_base_revision(revision).with_idempotency_key(key.parse().ok());
+        create_attempt().set_phase(Phase::Closed).await?;
+        if expected_phase == Phase::Live {
+            api.set_phase(Phase::Live).await?;
+        }
+        let result = create_attempt().change_phase(Phase::Placement, || ()).await;
+        assert_eq!(result.is_ok(), expected_phase == Phase::Placement, "{result:?}");
+        assert_eq!(api.get_status().await?.phase, expected_phase);
+    }
+    Ok(())
+}
+
 #[tokio::test]
 async fn waiting_placement_yields_to_a_later_phase() -> Result<()> {
     let cluster = start_cluster(1).await?;

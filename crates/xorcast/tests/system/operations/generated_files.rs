@@ -110,3 +110,29 @@ async fn killed_publication_leaves_no_copy() {
     "#;
     run_video_script(script).await;
 }
+
+/// See journal/bugs/regressions-of-publishing-fixes.md. A JPEG comment gives each other poster 39,000 bytes.
+#[tokio::test]
+async fn recut_gets_the_space_of_its_earlier_poster() {
+    let script = r#"
+        create_video red -pix_fmt yuv420p save.mp4
+        xorcast clip publish save.mp4
+        get_poster_bytes() {
+            call_api ${replica_urls[0]}/v1/clips | jq -e '.[] | select(.clip_id == "save").poster_bytes'
+        }
+        ffmpeg -v error -f lavfi -i color=s=16x16 -frames:v 1 frame.jpg
+        mkdir others posters
+        python3 -c "
+image, free_bytes = open('frame.jpg', 'rb').read(), 40_000_000 - $(get_poster_bytes) - 200
+for index, offset in enumerate(range(0, free_bytes, 39_000)):
+    length = min(39_000, free_bytes - offset) - len(image) - 2
+    open(f'others/{index}.bin', 'wb').write(bytes([255, 0]))
+    comment = bytes([255, 254]) + length.to_bytes(2, 'big') + bytes(length - 2)
+    open(f'posters/{index}.jpg', 'wb').write(image[:2] + comment + image[2:])"
+        xorcast clip publish others --poster posters
+        create_video blue -pix_fmt yuv420p save.mp4
+        xorcast clip publish save.mp4
+        get_poster_bytes
+    "#;
+    run_video_script(script).await;
+}
