@@ -39,6 +39,9 @@ The testers' scripts that these files mention are not in the repository.
 - [Other phones' posters take a Wi-Fi channel from accepted requests](bugs/posters-bypass-channel.md)
 - [A phone with spare quota does not complete a spread clip](bugs/spare-quota-leaves-clip-incomplete.md)
 - [A phone's prefetches and seeks make its accepted request late](bugs/unbooked-prefetches-and-seeks.md)
+- [A cancellation answers "has changed nothing" for a revocation that has taken effect](bugs/cancellation-denies-applied-revocation.md)
+- [Four remaining faults of offline downloads and of URLs around a takedown](bugs/plays-around-a-takedown.md)
+- [A radio that stops answering counts as working](bugs/stopped-radio-counts-as-working.md)
 
 ## Limits
 
@@ -55,6 +58,10 @@ The manual states these, and their tests keep their assertions.
 
 ## Fixed
 
+- [A simulated phone that crashes during a pause runs no timer after its restart](bugs/simulated-phone-loses-timers.md)
+- [A repeated erasure reported no record after it had erased one](bugs/repeated-erasure-reports-no-record.md)
+- [Five regressions of the fixes for writes and publications](bugs/regressions-of-publishing-fixes.md)
+- [The check of pinned URLs stopped players](bugs/pin-check-stops-players.md)
 - [Zeros within one video sample, or early in a program stream, passed the checks](bugs/zeros-within-a-sample.md)
 - [A wipe left the phone's token in a temporary file](bugs/wipe-leaves-token-file.md)
 - [A clip that became whole never played offline](bugs/whole-clip-lacks-pieces.md)

@@ -25,7 +25,8 @@ pub fn parse_clip_time(text: &str, time_zone: Option<&TimeZone>) -> Result<ClipT
         // The parser of a local time would ignore the zone.
         if text.split_once('[').is_some_and(|(time, _)| time.contains(':')) {
             let time = DateTimeParser::new().disambiguation(Disambiguation::Reject).parse_zoned(text);
-            return time.map(|time| time.timestamp().into()).map_err(|cause| format!("{error}: {cause}"));
+            let time = time.map_err(|cause| format!("{error}: {cause}"))?;
+            return if time.year() >= MIN_YEAR { Ok(time.timestamp().into()) } else { Err(error.to_string()) };
         }
         let local_time = parse_local_time(text).ok_or_else(|| error.to_string())?;
         let time_zone = time_zone.ok_or_else(|| format!("{error}; or pass --time-zone"))?;
@@ -46,7 +47,7 @@ mod tests {
         {
             assert_eq!(parse_clip_time(text, Some(&berlin)), Ok(expected.parse().unwrap()));
         }
-        for text in ["2030-05-31T18:00[Mars/Olympus]", "2030-05-31[UTC]"] {
+        for text in ["2030-05-31T18:00[Mars/Olympus]", "2030-05-31[UTC]", "0030-05-31T18:00[UTC]"] {
             assert!(parse_clip_time(text, Some(&berlin)).is_err(), "{text}");
         }
     }

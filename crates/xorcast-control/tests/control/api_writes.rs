@@ -335,3 +335,14 @@ fn repeated_revocation_does_not_suspend_a_resumed_renewal() {
     state.apply(&revocation);
     assert!(!state.is_renewal_suspended());
 }
+
+/// See journal/bugs/cancellation-denies-applied-revocation.md.
+#[test]
+#[should_panic(expected = "the cancellation denies the revocation")]
+fn cancellation_reports_an_applied_revocation() {
+    let (mut state, write_id) = (create_current_state(), [7; 16]);
+    let revocation = Command::RevokeToken { token_id: 7, kept_token_ids: vec![], keeps_phone_tokens: false };
+    state.apply(&create_write(&state, WriteConditions { write_id: Some(write_id), ..Default::default() }, revocation));
+    let response = state.apply(&Command::CancelWrite(write_id));
+    assert_eq!(response, Response::Rejected(CommandError::AppliedWrite), "the cancellation denies the revocation");
+}
