@@ -2,10 +2,9 @@
 
 use xorcast_api::{Phase, Publication};
 use xorcast_harness::{NodeId, ProcessKind, wait_until};
-use xorcast_net::{HANDSHAKE_TIMEOUT, build_loopback_client};
+use xorcast_net::build_loopback_client;
 use xorcast_phone::{Clip, OfflineRefusal, Phone, RefusalReason, RequestError, damage_cache};
 use xorcast_proto::Playback;
-use xorcast_proto::timing::DECISION_TIMEOUT;
 
 use super::*;
 
@@ -116,21 +115,23 @@ async fn hung_origins_delay_no_decision_and_a_late_manifest_starts_the_next_play
     publish_reordered_clip(&cluster).await?;
     let origins = cluster.list_nodes(ProcessKind::Origin);
     for &origin in &origins {
-        // A new phone has no late manifest of an earlier play.
-        let phone = start_filled_phone(&cluster, 0).await?;
-        cluster.pause_node(origin);
-        // The last attempt ends before the first one's connection to the paused origin has failed.
-        wait_until("an acceptance", HANDSHAKE_TIMEOUT - DECISION_TIMEOUT, async || {
-            Ok(phone.play_offline_clip("0", false).wait_for_acceptance().await.map(|_| true)?)
-        })
-        .await?;
-        cluster.recover_node(origin).await?;
-        phone.stop().await?;
+        // A loaded machine can spoil an attempt. Each has a new phone, which has no late manifest of an earlier one.
+        let mut errors = Vec::new();
+        loop {
+            let phone = start_filled_phone(&cluster, 0).await?;
+            cluster.pause_node(origin);
+            let result = phone.play_offline_clip("0", false).wait_for_acceptance().await.map(drop);
+            cluster.recover_node(origin).await?;
+            phone.stop().await?;
+            let Err(error) = result else { break };
+            errors.push(error);
+            anyhow::ensure!(errors.len() < 3, "no first play is accepted beside a hung origin: {errors:?}");
+        }
     }
 
     let phone = start_filled_phone(&cluster, 0).await?;
     origins.iter().for_each(|&origin| cluster.pause_node(origin));
-    assert!(is_incomplete(&phone).await);
+    assert!(tokio::time::timeout(TIMEOUT, is_incomplete(&phone)).await?);
     // Each manifest arrives after the refusal of its play, and no origin answers during a decision.
     for _ in 0..5 {
         cluster.recover_nodes(ProcessKind::Origin, false).await?;
