@@ -22,3 +22,5 @@ An echo follows a handshake, a message without a reply, each periodic `Status`, 
 | Idle phones store a clip after a power failure of all replicas | Not in 200 s | 40 s | 38 s |
 
 **Cost.** In a match, two more messages per phone in 10 s. By arithmetic that is 1,800 a second on each of five replicas with 45,000 running phones.
+
+Idle phones wake 1.85 instead of 1.66 times a second with a radio link, and 1.59 instead of 1.49 without one: ten phones of each kind for 120 s, one run, with all changes of this release.

@@ -365,3 +365,25 @@ async fn pinned_url_outlasts_the_expiry_of_the_token_but_not_its_revocation() ->
     assert_eq!(fetch_statuses(&[("GET", &url)]).await?, [502]);
     Ok(())
 }
+
+/// journal/bugs/expired-token-ends-resumption.md
+#[tokio::test]
+#[should_panic(expected = "the URL serves a taken-down clip")]
+async fn pinned_url_ends_at_a_takedown_after_the_expiry_of_the_token() {
+    let _permit = acquire_cluster_permit().await;
+    let cluster = start_cluster(1).await.unwrap();
+    let phone = Phone::start(cluster.build_app_options(PHONE, 0)).await.unwrap();
+    assert!(phone.get_catalog().wait_until_synchronized(TIMEOUT).await);
+    let url = phone.get_catalog().find_clip("0").unwrap().url;
+    build_loopback_client().get(&url).send().await.unwrap().error_for_status().unwrap().bytes().await.unwrap();
+    let token = Token::issue(Claims::new(Scope::Phone(PHONE), Duration::ZERO), &cluster.setup.coordinator.token_key);
+    phone.update_credentials(cluster.setup.config.clone(), token).unwrap();
+    let is_rejected = async || {
+        let status = phone.get_status();
+        let has_no_request = cluster.operator.api.get_status().await?.open_request_count == 0;
+        Ok(has_no_request && status.rejection.is_some() && status.connected_replica_count == 0)
+    };
+    wait_until("the rejection", TIMEOUT, is_rejected).await.unwrap();
+    cluster.operator.api.take_down_clips(&["0".to_owned()]).await.unwrap();
+    assert_ne!(fetch_statuses(&[("GET", &url)]).await.unwrap(), [200], "the URL serves a taken-down clip");
+}
