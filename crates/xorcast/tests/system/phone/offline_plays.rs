@@ -23,7 +23,11 @@ async fn publish_reordered_clip(cluster: &LocalCluster) -> Result<()> {
 }
 
 async fn start_filled_phone(cluster: &LocalCluster, quota_bytes: u64) -> Result<Phone> {
-    let phone = Phone::start(cluster.build_app_options(PHONE, quota_bytes)).await?;
+    start_and_fill_phone(cluster.build_app_options(PHONE, quota_bytes)).await
+}
+
+async fn start_and_fill_phone(options: xorcast_phone::PhoneOptions) -> Result<Phone> {
+    let phone = Phone::start(options).await?;
     phone.set_fill_allowed(true);
     tokio::time::timeout(TIMEOUT, phone.watch_status().wait_for(|status| status.fill.is_complete)).await??;
     assert!(phone.get_catalog().wait_until_synchronized(TIMEOUT).await);
@@ -114,11 +118,13 @@ async fn hung_origins_delay_no_decision_and_a_late_manifest_starts_the_next_play
         LocalCluster::start(ClusterOptions { origin_count: 2, ..ClusterOptions::new(XORCAST, venue) }).await?;
     publish_reordered_clip(&cluster).await?;
     let origins = cluster.list_nodes(ProcessKind::Origin);
+    // The token selects the first origin, so with one token for all phones, that origin hangs once.
+    let options = cluster.build_app_options(PHONE, 0);
     for &origin in &origins {
         // A loaded machine can spoil an attempt. Each has a new phone, which has no late manifest of an earlier one.
         let mut errors = Vec::new();
         loop {
-            let phone = start_filled_phone(&cluster, 0).await?;
+            let phone = start_and_fill_phone(options.clone()).await?;
             cluster.pause_node(origin);
             let result = phone.play_offline_clip("0", false).wait_for_acceptance().await.map(drop);
             cluster.recover_node(origin).await?;
