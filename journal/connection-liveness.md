@@ -23,4 +23,11 @@ An echo follows a handshake, a message without a reply, each periodic `Status`, 
 
 **Cost.** In a match, two more messages per phone in 10 s. By arithmetic that is 1,800 a second on each of five replicas with 45,000 running phones.
 
-Idle phones wake 1.85 instead of 1.66 times a second with a radio link, and 1.59 instead of 1.49 without one: ten phones of each kind for 120 s, one run, with all changes of this release.
+Release builds of 0.5.0 and of all changes of this release, alternately, three runs each. Each run had ten idle phones of each kind for 120 s; the cells have the median and the range.
+
+| Idle phone | 0.5.0 | Now |
+| --- | --- | --- |
+| With a radio link, CPU µs/s | 91.5 (91.5 to 96.4) | 98.5 (96.6 to 116.7) |
+| Without one | 81.8 (75.0 to 82.4) | 80.8 (77.2 to 95.2) |
+
+The host was contended during the run with both maxima. A phone with a radio link wakes 1.75 instead of 1.65 times a second.
