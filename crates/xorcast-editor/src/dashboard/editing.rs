@@ -6,13 +6,14 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use axum::extract::DefaultBodyLimit;
+use axum::body::Body;
+use axum::extract::{DefaultBodyLimit, Request};
 use axum::http::StatusCode;
-use axum::middleware::map_response;
+use axum::middleware::{map_request, map_response};
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use xorcast_api::server::convert_to_json;
+use xorcast_api::server::{DrainedBody, convert_to_json};
 use xorcast_api::{ClipDetails, ClipUpdate, Phase};
 use xorcast_config::ClusterConfig;
 
@@ -39,10 +40,18 @@ pub fn build_editing_router<S>(get_config: impl Fn() -> Arc<ClusterConfig> + Sen
         .route("/takedown", post(take_down_clip))
         .route("/phase", put(set_phase))
         .route("/upload-check", post(check_upload))
+        .layer(map_request(drain_unread_body))
         .route("/publications/{clip_id}", put(forward_upload))
         .layer(DefaultBodyLimit::max(MAX_JSON_BYTES))
         .layer(map_response(convert_to_json))
         .with_state(Arc::new(get_config) as ConfigSource)
+}
+
+/// A client that is still sending a refused body would otherwise get a broken connection instead of the error.
+async fn drain_unread_body(request: Request) -> Request {
+    let (parts, body) = request.into_parts();
+    let body = Body::from_stream(DrainedBody::new(body, &parts.headers));
+    Request::from_parts(parts, body)
 }
 
 #[derive(Serialize)]
