@@ -58,6 +58,7 @@ The manual states these, and their tests keep their assertions.
 
 ## Fixed
 
+- [A restore revived an erased phone whose connection the log had not recorded](bugs/restore-revives-record-without-id.md)
 - [A client sometimes got a broken pipe instead of the dashboard's 413](bugs/dashboard-closes-refused-body.md)
 - [A simulated phone that crashes during a pause runs no timer after its restart](bugs/simulated-phone-loses-timers.md)
 - [A repeated erasure reported no record after it had erased one](bugs/repeated-erasure-reports-no-record.md)

@@ -89,6 +89,11 @@ impl VenueState {
         self.phones.entries.contains_key(&phone) || self.get_record_id(phone).is_some()
     }
 
+    /// Lists the phones whose enrolment is in the log, but not yet their connection, which gives a record its ID.
+    pub fn list_phones_without_record_id(&self) -> impl Iterator<Item = PhoneId> {
+        self.phones.entries.keys().copied().filter(|&phone| self.get_record_id(phone).is_none())
+    }
+
     /// Also revokes the phone's recent tokens and that of its latest connection, with which it would enrol again.
     pub(super) fn erase_phone(&mut self, phone: PhoneId) {
         let tokens = self.issued_tokens.list_phone_tokens().filter(|&(_, owner)| owner == phone);
