@@ -4,7 +4,8 @@
 //! A phone with an open request keeps its connection, because a disconnection would release the request's capacity.
 //!
 //! A replica keeps a quarter of its files free for handshakes and for the phones of a failed peer. In a live match, it
-//! does so only at the cost of connections that neither it nor a takeover needs.
+//! does so only at the cost of connections that neither it nor a takeover needs. Below a fifth, it also closes those of
+//! its own cells' phones that neither share nor request, whose next request then waits for a handshake.
 
 use std::time::Duration;
 
@@ -23,10 +24,14 @@ const MIN_SILENCE: Duration = DECISION_TIMEOUT;
 const UNNEEDED_RECONNECT_DELAY: Duration = Duration::from_secs(600);
 /// The same for a phone that has made room for another one.
 const DISPLACED_RECONNECT_DELAY: Duration = Duration::from_secs(30);
-/// Replaces it outside a live match, where no cell needs senders, and each return costs a handshake and another phone.
+/// Replaces it where no cell needs the phone as a sender, because each return costs a handshake and another phone.
 const IDLE_RECONNECT_DELAY: Duration = Duration::from_secs(90);
 /// Dispensable connections are closed above this share of [`SessionLimits::max_session_count`].
 const TARGET_SESSION_SHARE: f64 = 0.75;
+/// Connections of [`SessionUse::IdlePlanned`] are closed above this share.
+const HIGH_SESSION_SHARE: f64 = 0.85;
+/// A newer connection is not [`SessionUse::IdlePlanned`], because an app that has just resumed often sends a request.
+const MIN_IDLE_AGE: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SessionAction {
@@ -40,6 +45,7 @@ pub enum SessionAction {
 /// What one connection has shown of its phone.
 #[derive(Clone, Copy, Debug)]
 pub struct SessionActivity {
+    opened_at: Timestamp,
     last_message_at: Timestamp,
     probed_at: Option<Timestamp>,
     has_announced_suspension: bool,
@@ -50,6 +56,7 @@ pub struct SessionActivity {
 impl SessionActivity {
     pub fn new(now: Timestamp) -> Self {
         Self {
+            opened_at: now,
             last_message_at: now,
             probed_at: None,
             has_announced_suspension: false,
@@ -98,6 +105,8 @@ enum SessionUse {
     Overdue,
     /// A takeover would need nothing from the phone.
     IdleStandby,
+    /// The phone does not share, so only its own next request needs the connection.
+    IdlePlanned,
     SharerStandby,
     Planned,
 }
@@ -113,6 +122,7 @@ impl SessionLimits {
     /// Returns the actions for `sessions`, by index. `has_open_request` also takes an index.
     ///
     /// It displaces sessions in the order of [`SessionUse`], and among equal ones those with the longest silence.
+    /// Of [`SessionUse::IdlePlanned`], the oldest go first, so that each phone still learns of new clips in its turn.
     pub fn review_sessions(
         self,
         now: Timestamp,
@@ -123,7 +133,8 @@ impl SessionLimits {
             true => (STATUS_INTERVAL * self.replicas_per_phone as u32 + STATUS_TOLERANCE, DISPLACED_RECONNECT_DELAY),
             false => (MAX_IDLE_SILENCE, IDLE_RECONNECT_DELAY),
         };
-        let target_count = (TARGET_SESSION_SHARE * self.max_session_count as f64).ceil() as usize;
+        let [target_count, high_count] = [TARGET_SESSION_SHARE, HIGH_SESSION_SHARE]
+            .map(|share| (share * self.max_session_count as f64).ceil() as usize);
         let (mut actions, mut displaceable) = (Vec::new(), Vec::new());
         let disconnect = |index, reconnect_after| (index, SessionAction::Disconnect { reconnect_after });
         for (index, &ReviewedSession { activity, is_planned }) in sessions.iter().enumerate() {
@@ -141,20 +152,28 @@ impl SessionLimits {
                     _ if silence >= max_silence => SessionUse::Overdue,
                     (false, false) => SessionUse::IdleStandby,
                     (false, true) => SessionUse::SharerStandby,
+                    (true, false) if now - activity.opened_at >= MIN_IDLE_AGE => SessionUse::IdlePlanned,
                     (true, _) => SessionUse::Planned,
                 };
-                displaceable.push((session_use, activity.last_message_at, index));
+                let since =
+                    if session_use == SessionUse::IdlePlanned { activity.opened_at } else { activity.last_message_at };
+                displaceable.push((session_use, since, index));
             }
         }
         let mut session_count = sessions.len() - actions.len();
         displaceable.sort_unstable();
         for (session_use, _, index) in displaceable {
-            let is_needed = self.is_match_live && session_use >= SessionUse::SharerStandby;
-            let max_count = if is_needed { self.max_session_count } else { target_count };
+            let (max_count, reconnect_after) = match session_use {
+                SessionUse::IdleStandby => (target_count, UNNEEDED_RECONNECT_DELAY),
+                SessionUse::IdlePlanned if self.is_match_live => (high_count, IDLE_RECONNECT_DELAY),
+                SessionUse::SharerStandby | SessionUse::Planned if self.is_match_live => {
+                    (self.max_session_count, displaced_delay)
+                }
+                _ => (target_count, displaced_delay),
+            };
             if session_count > max_count && !has_open_request(index) {
                 session_count -= 1;
-                let is_idle = session_use == SessionUse::IdleStandby;
-                actions.push(disconnect(index, if is_idle { UNNEEDED_RECONNECT_DELAY } else { displaced_delay }));
+                actions.push(disconnect(index, reconnect_after));
             } else if session_use == SessionUse::Overdue && sessions[index].activity.probed_at.is_none() {
                 actions.push((index, SessionAction::Probe));
             }
@@ -259,5 +278,31 @@ mod tests {
         }
         let limits = SessionLimits { is_match_live: false, ..limits };
         assert_eq!(sessions.len() - limits.review_sessions(to_timestamp(30), &sessions, |_| false).len(), 14_175);
+    }
+
+    /// At the peak, resumed apps raise the running phones to 55,000. A failed replica's standbys plan its cells.
+    #[test]
+    fn peak_keeps_its_sharers_and_a_fifth_of_the_files_free_also_after_a_failure() {
+        for planned_count in [11_000, 13_750] {
+            let sessions = Vec::from_iter((0..22_000).map(|index| {
+                // Some phones that do not share have just resumed.
+                let opened_at = to_timestamp(if index % 100 == 99 { 90 } else { index % 50 });
+                let activity = SessionActivity {
+                    is_sharing: index % 10 < 7,
+                    last_message_at: to_timestamp(90),
+                    ..SessionActivity::new(opened_at)
+                };
+                ReviewedSession { activity, is_planned: index < planned_count }
+            }));
+            let limits = SessionLimits { max_session_count: 18_900, ..LIMITS };
+            let has_open_request = |index| index % 100 == 8;
+            let actions = limits.review_sessions(to_timestamp(100), &sessions, has_open_request);
+            assert_eq!(sessions.len() - actions.len(), 16_065);
+            for (index, _) in actions {
+                let ReviewedSession { activity, is_planned } = sessions[index];
+                assert!(!activity.is_sharing && !has_open_request(index));
+                assert!(!is_planned || activity.opened_at < to_timestamp(90));
+            }
+        }
     }
 }
