@@ -207,6 +207,11 @@ impl LocalCluster {
         self.nodes.get(&id).is_some_and(|node| node.process.is_none() || node.is_paused)
     }
 
+    /// Returns `None` unless the node runs on this host.
+    pub fn get_process_id(&self, id: NodeId) -> Option<u32> {
+        self.nodes.get(&id)?.process.as_ref()?.child.id()
+    }
+
     pub fn measure_usage(&self) -> BTreeMap<ProcessKind, Usage> {
         self.supervisor.measure_usage()
     }

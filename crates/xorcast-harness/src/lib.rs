@@ -22,5 +22,7 @@ pub use node::NodeId;
 pub use operator::{ClipContent, Operator, wait_until};
 pub use phone::{PhoneLauncher, PhoneOptions, PhoneProcess};
 pub use priority::raise_priority;
-pub use run::{HostOptions, Progress, Run, RunOptions, Stage, merge_results};
+pub use run::{
+    Editor, HostOptions, MatchClock, Progress, Run, RunOptions, Stage, merge_results, write_replica_records,
+};
 pub use usage::{ProcessKind, Usage};

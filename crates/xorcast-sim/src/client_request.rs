@@ -109,5 +109,8 @@ impl ClientRequest {
 }
 
 fn to_nominal_bytes(context: &Context, byte_count: u64) -> u64 {
+    if context.payload_geometry == context.parameters.geometry {
+        return byte_count;
+    }
     byte_count / u64::from(context.payload_geometry.symbol_bytes) * u64::from(context.parameters.geometry.symbol_bytes)
 }

@@ -1,6 +1,7 @@
 //! The constants of one simulation, and its clock.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -16,8 +17,8 @@ const SYMBOL_BYTES: u32 = 4;
 /// Real bytes of a piece if the workload has seeks. A verified block has at least 1,024 bytes, so it then spans 16
 /// pieces, against 12 at the nominal size. Nothing else depends on the real size.
 const SEEK_PIECE_BYTES: u32 = 64;
-/// A realistic Unix time for the start of halftime, so that timestamps have their real encoded length.
-const TIME_ZERO: Timestamp = Timestamp(1_800_000_000_000_000);
+/// The start of halftime. It is a realistic Unix time, so that timestamps have their real encoded length.
+static TIME_ZERO: AtomicU64 = AtomicU64::new(1_800_000_000_000_000);
 /// A shorter delay would need more windows, and change no result that matters at the protocol's time scales.
 const MIN_NETWORK_DELAY: Duration = Duration::from_millis(1);
 /// One-way delay between two servers.
@@ -29,6 +30,8 @@ pub(crate) struct Context<'a> {
     /// Has the nominal geometry.
     pub parameters: VenueParameters,
     pub payload_geometry: Geometry,
+    /// The replicas are real processes, and the payloads have their nominal size.
+    pub has_external_replicas: bool,
     /// One-way delay between an origin and a replica, and between a server and a phone without `link_rtt_ms`.
     pub network_delay: Duration,
     /// The one-way delays of the other phones.
@@ -45,13 +48,23 @@ pub(crate) struct Context<'a> {
 
 impl<'a> Context<'a> {
     pub fn new(workload: &'a Workload, options: &'a SimulationOptions) -> Self {
+        let [coordinator_key, origin_key] = [[1; 32], [2; 32]].map(SigningKey::from_secret_bytes);
+        Self::with_keys(workload, options, coordinator_key, origin_key, false)
+    }
+
+    pub fn with_keys(
+        workload: &'a Workload,
+        options: &'a SimulationOptions,
+        coordinator_key: SigningKey,
+        origin_key: SigningKey,
+        has_external_replicas: bool,
+    ) -> Self {
         let parameters = workload.get_venue_parameters(options.scheme);
         let has_seeks = workload.events.iter().any(|event| matches!(event.kind, EventKind::Seek { .. }));
         let seek_symbol_bytes = SEEK_PIECE_BYTES.div_ceil(parameters.geometry.stripe_count.into());
         let symbol_bytes = if has_seeks { seek_symbol_bytes.next_multiple_of(SYMBOL_BYTES) } else { SYMBOL_BYTES };
-        let payload_geometry = Geometry { symbol_bytes, ..parameters.geometry };
-        let (coordinator_key, origin_key) =
-            (SigningKey::from_secret_bytes([1; 32]), SigningKey::from_secret_bytes([2; 32]));
+        let payload_geometry =
+            if has_external_replicas { parameters.geometry } else { Geometry { symbol_bytes, ..parameters.geometry } };
         let network_delay = (parameters.control_rtt() / 2).max(MIN_NETWORK_DELAY);
         let to_delay = |rtt_ms: f64| Duration::from_secs_f64(rtt_ms / 2000.0).max(MIN_NETWORK_DELAY);
         let link_delays: FxHashMap<_, _> =
@@ -60,6 +73,7 @@ impl<'a> Context<'a> {
             workload,
             options,
             payload_geometry,
+            has_external_replicas,
             network_delay,
             min_delay: link_delays.values().copied().fold(network_delay, Duration::min),
             link_delays,
@@ -85,11 +99,16 @@ impl<'a> Context<'a> {
     }
 }
 
+/// It applies to the whole process.
+pub(crate) fn set_time_zero(time: Timestamp) {
+    TIME_ZERO.store(time.0, Ordering::Relaxed);
+}
+
 /// Converts a workload time, rounding up so that nothing happens early.
 pub(crate) fn to_timestamp(time_s: f64) -> Timestamp {
-    Timestamp(TIME_ZERO.0.saturating_add_signed((time_s * 1e6).floor() as i64 + 1))
+    Timestamp(TIME_ZERO.load(Ordering::Relaxed).saturating_add_signed((time_s * 1e6).floor() as i64 + 1))
 }
 
 pub(crate) fn to_seconds(time: Timestamp) -> f64 {
-    time.0.wrapping_sub(TIME_ZERO.0) as i64 as f64 / 1e6
+    time.0.wrapping_sub(TIME_ZERO.load(Ordering::Relaxed)) as i64 as f64 / 1e6
 }

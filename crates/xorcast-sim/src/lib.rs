@@ -31,7 +31,9 @@ use xorcast_workload::{
 
 use crate::context::Context;
 pub use crate::interface::{SimulationError, SimulationOptions};
+pub use crate::venue::CONNECTION_TIME_S;
 use crate::venue::Venue;
+pub use crate::venue::external::{ExternalContext, ExternalVenue, FilledPhone};
 
 /// Simulates `workload` on the current rayon thread pool, and writes the result files to `output_directory`.
 pub fn simulate(

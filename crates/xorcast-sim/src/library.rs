@@ -41,8 +41,11 @@ impl Library {
         for (clip, publish_time_s) in schedule {
             version_counts[clip] += 1;
             for &rendition in workload.list_renditions() {
-                let piece_count = workload.get_rendition_size(clip, rendition).div_ceil(nominal_geometry.piece_bytes());
-                let byte_count = piece_count * payload_geometry.piece_bytes();
+                let size_bytes = workload.get_rendition_size(clip, rendition);
+                let byte_count = match payload_geometry == nominal_geometry {
+                    true => size_bytes,
+                    false => size_bytes.div_ceil(nominal_geometry.piece_bytes()) * payload_geometry.piece_bytes(),
+                };
                 let content = workload.generate_content(clip, version_counts[clip], rendition, byte_count as usize);
                 let mut playback = workload.build_playback(clip, rendition, nominal_geometry);
                 playback.iter_mut().for_each(|playback| playback.extents[0].end = byte_count);

@@ -44,6 +44,8 @@ pub(crate) struct Records {
     pub frames: Vec<FrameRecord>,
     pub traffic: Vec<TrafficRecord>,
     pub orders: Vec<OrderRecord>,
+    /// For real replicas, each with the time at which its phone has sent it.
+    pub external_messages: Vec<(Timestamp, PhoneId, ReplicaIndex, xorcast_proto::PhoneMessage)>,
     pub error: Option<crate::SimulationError>,
 }
 

@@ -1,5 +1,7 @@
 //! The whole venue: set-up, the serial step between windows, and the result files.
 
+pub(crate) mod external;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
@@ -21,7 +23,7 @@ use crate::cell::Cell;
 use crate::context::{Context, to_seconds, to_timestamp};
 use crate::coordinator::Coordinator;
 use crate::library::Version;
-use crate::message::{Message, Outbox, PhoneInput, ReplicaMessage};
+use crate::message::{Message, Outbox, PhoneInput, ReplicaMessage, ReplicaStatus};
 use crate::origins::Origins;
 use crate::phone::{ClientRequest, PhoneNode, count_held_pieces};
 use crate::statistics::{ByteSummary, Statistics};
@@ -29,7 +31,7 @@ use crate::statistics::{ByteSummary, Statistics};
 /// Bounds the delay of commits, moves and server faults, which take effect between windows.
 const MAX_WINDOW: Duration = Duration::from_millis(20);
 /// Phones connect and planners claim their cells during this time before the first event.
-const CONNECTION_TIME_S: f64 = 10.0;
+pub const CONNECTION_TIME_S: f64 = 10.0;
 /// Requests that are still open this long after the last event are unfinished.
 const DRAIN_TIMEOUT_S: f64 = 900.0;
 /// Bounds the memory of placement reports that have not been applied yet.
@@ -60,10 +62,19 @@ pub(crate) struct Venue<'a> {
 impl<'a> Venue<'a> {
     /// Returns a live venue whose placement has ended.
     pub fn new(context: &'a Context<'a>, output_directory: &Path) -> Result<Self, SimulationError> {
+        let mut venue = Self::create_empty(context, output_directory)?;
+        venue.publish_due_versions()?;
+        venue.place_clips()?;
+        venue.apply_command(&Command::SetPhase(Phase::Live))?;
+        Ok(venue)
+    }
+
+    /// Returns a venue without clips and phones.
+    fn create_empty(context: &'a Context<'a>, output_directory: &Path) -> Result<Self, SimulationError> {
         let workload = context.workload;
         let now = to_timestamp(workload.get_start_time_s() - CONNECTION_TIME_S);
         let (labels, is_tracing_frames) = (&workload.phone_labels, context.options.is_tracing_frames);
-        let mut venue = Self {
+        Ok(Self {
             context,
             now,
             coordinator: Coordinator::new(context),
@@ -83,11 +94,7 @@ impl<'a> Venue<'a> {
             frame_writer: is_tracing_frames.then(|| RecordWriter::create(output_directory, labels)).transpose()?,
             traffic_writer: (!is_tracing_frames).then(|| RecordWriter::create(output_directory, labels)).transpose()?,
             order_writer: RecordWriter::create(output_directory, labels)?,
-        };
-        venue.publish_due_versions()?;
-        venue.place_clips()?;
-        venue.apply_command(&Command::SetPhase(Phase::Live))?;
-        Ok(venue)
+        })
     }
 
     fn apply_command(&mut self, command: &Command) -> Result<Response, SimulationError> {
@@ -169,18 +176,26 @@ impl<'a> Venue<'a> {
 
     pub fn run_window(&mut self) -> Result<(), SimulationError> {
         let window = self.now..self.now + self.context.min_delay.min(MAX_WINDOW);
-        std::mem::take(&mut self.deferred_events).into_iter().for_each(|kind| self.apply_deferred_event(kind));
-        self.dispatch_events(window.end);
-        self.dispatch_warm_up_changes(&window);
+        self.dispatch_window_events(&window);
         self.coordinator.run_window(&window);
         if self.coordinator.has_leader() {
             self.publish_due_versions()?;
         }
         self.route_outbox(|venue| &mut venue.coordinator.outbox);
+        self.run_cells(&window, &self.coordinator.view.statuses.clone())
+    }
 
+    fn dispatch_window_events(&mut self, window: &Range<Timestamp>) {
+        std::mem::take(&mut self.deferred_events).into_iter().for_each(|kind| self.apply_deferred_event(kind));
+        self.dispatch_events(window.end);
+        self.dispatch_warm_up_changes(window);
+    }
+
+    /// Runs the origins too, to which the replicas have `statuses`.
+    fn run_cells(&mut self, window: &Range<Timestamp>, statuses: &[ReplicaStatus]) -> Result<(), SimulationError> {
         let cluster = &self.coordinator.view;
-        let mut run_origins = || self.origins.run_window(&window, &cluster.statuses);
-        let run_cell = |cell: &mut Cell| cell.run_window(&window, cluster);
+        let mut run_origins = || self.origins.run_window(window, statuses);
+        let run_cell = |cell: &mut Cell| cell.run_window(window, cluster);
         let message_count: usize = self.cells.iter().map(|cell| cell.runtime.mailbox.count_messages()).sum();
         if self.cells.len() > 1 && message_count >= MIN_PARALLEL_MESSAGES {
             rayon::join(|| self.cells.par_iter_mut().with_max_len(1).for_each(run_cell), run_origins);
@@ -293,7 +308,13 @@ impl<'a> Venue<'a> {
         mailbox.push(time, message);
     }
 
-    pub fn write_results(mut self, directory: &Path) -> Result<Report, WorkloadError> {
+    pub fn write_results(self, directory: &Path) -> Result<Report, WorkloadError> {
+        let Context { workload, options, .. } = self.context;
+        write_report(workload, options.scheme, directory, self.write_result_files(directory)?)
+    }
+
+    /// Returns the statistics.
+    fn write_result_files(mut self, directory: &Path) -> Result<serde_json::Value, WorkloadError> {
         self.order_writer.flush()?;
         self.frame_writer.as_mut().map(RecordWriter::flush).transpose()?;
         let statistics = serde_json::json!(self.take_statistics());
@@ -351,7 +372,7 @@ impl<'a> Venue<'a> {
             &self.finished_requests.into_iter().map(|request| request.record).collect::<Vec<_>>(),
         )?;
         self.cells.into_par_iter().for_each(drop);
-        write_report(workload, self.context.options.scheme, directory, statistics)
+        Ok(statistics)
     }
 
     fn take_statistics(&mut self) -> Statistics {

@@ -62,7 +62,7 @@ impl Editor {
         Ok(try_join_all(clips).await?.concat())
     }
 
-    async fn publish_versions(
+    pub async fn publish_versions(
         &self,
         clock: MatchClock,
         clip: usize,

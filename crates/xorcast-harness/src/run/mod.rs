@@ -28,12 +28,14 @@ use xorcast_net::get_timestamp;
 use xorcast_proto::Scheme;
 use xorcast_workload::{ReplayRecord, Report, StallRecord, VersionRecord, Workload, write_records, write_report};
 
-use self::clock::MatchClock;
-use self::editor::{Editor, list_library_clips};
+pub use self::clock::MatchClock;
+pub use self::editor::Editor;
+use self::editor::list_library_clips;
 use self::host_assignment::HostAssignment;
 pub use self::host_assignment::HostOptions;
 pub use self::merge::merge_results;
 use self::phone_pool::PhonePool;
+pub use self::records::write_replica_records;
 use self::stall_monitor::StallMonitor;
 use self::statistics::Statistics;
 use crate::operator::{PHASE_PROPAGATION_DELAY, POLL_INTERVAL};

@@ -94,9 +94,18 @@ pub async fn write_node_records(
         record.sent_at_s = clock.convert_unix_time(record.sent_at_s);
         record.received_at_s = clock.convert_unix_time(record.received_at_s);
     })?;
-    logs.convert_logs(ProcessKind::Coordinator, ORDER_LOG, |record: &mut OrderRecord| {
-        record.time_s = clock.convert_unix_time(record.time_s);
-    })
+    logs.convert_orders(clock)
+}
+
+/// Writes the orders and the placement state, for a run whose phones, radios and origin traffic are simulated.
+pub async fn write_replica_records(
+    cluster: &LocalCluster,
+    clock: MatchClock,
+    workload: &Workload,
+    directory: &Path,
+) -> Result<()> {
+    write_placement_state(&cluster.operator.api, workload, directory).await?;
+    NodeLogs { cluster, labels: &workload.phone_labels, output_directory: directory }.convert_orders(clock)
 }
 
 struct NodeLogs<'a> {
@@ -106,6 +115,12 @@ struct NodeLogs<'a> {
 }
 
 impl NodeLogs<'_> {
+    fn convert_orders(&self, clock: MatchClock) -> Result<()> {
+        self.convert_logs(ProcessKind::Coordinator, ORDER_LOG, |record: &mut OrderRecord| {
+            record.time_s = clock.convert_unix_time(record.time_s);
+        })
+    }
+
     /// Joins the logs of this host's nodes of `kind` into one result file, if there are any.
     fn convert_logs<T: Record>(&self, kind: ProcessKind, extension: &str, shift_time: impl Fn(&mut T)) -> Result<()> {
         let nodes = self.cluster.list_nodes(kind).into_iter();

@@ -2,6 +2,7 @@
 
 mod cache;
 mod client;
+mod external;
 mod pause;
 mod placement;
 mod process;

@@ -233,6 +233,9 @@ impl PhoneNode {
     ) {
         let session = self.process.as_mut().and_then(|process| process.sessions[usize::from(replica.0)].as_mut());
         let Some(session) = session else { return };
+        if runtime.context.has_external_replicas {
+            return runtime.records.external_messages.push((now, self.id, replica, message));
+        }
         let byte_count = runtime.counters.add_control_message(&message);
         if matches!(message, PhoneMessage::Status(_) | PhoneMessage::RenewLease { .. }) {
             runtime.counters.status_bytes += byte_count;
