@@ -1,10 +1,8 @@
 //! Loads three coordinator processes of 4 cores each with the reference venue, over TLS on loopback.
 //!
-//! `cargo bench -p xorcast --bench coordinator_load [-- restart | failover | delivery]` needs Linux, 16 cores and a
+//! `cargo bench -p xorcast --bench coordinator_load [-- restart | failover]` needs Linux, 16 cores and a
 //! limit of 20,000 open files. The placement always runs first. The data directories are in `TMPDIR`.
 
-mod cell_model;
-mod delivery;
 #[path = "../../tests/coordinator/scripted_phone.rs"]
 mod scripted_phone;
 
@@ -45,9 +43,6 @@ async fn main() -> Result<()> {
     }
     if is_selected("failover") {
         measure_failovers(&mut cluster).await?;
-    }
-    if is_selected("delivery") {
-        delivery::measure_delivery(&mut cluster).await?;
     }
     Ok(())
 }
