@@ -311,3 +311,65 @@ Each column is one run on other hosts, so the gains cannot be divided among the 
 In the next 12 s, every cell refused some requests, 500 in all, although only one surviving replica stayed overloaded. The starved cells' bookings probably filled the ledger. I cannot exclude a regression.
 
 No run delivered a wrong byte, or forgot a placement.
+
+## Fifth account: release 0.5.0
+
+One run of each size at f8b70850, without a fault, on the files of seed 36002. An uncommitted patch logged each admission's verdict.
+
+| | 20 cells, replicas of 4 cores | Simulated | 100 cells, replicas of 8 cores | Simulated |
+| --- | --- | --- | --- | --- |
+| Served; played | 56.0; 99.5% | 56.7; 99.9% | 54.8; 96.8% | 59.2; 99.9% |
+| Startup: median; p99 | 0.37; 2.4 s | 0.23; 2.1 s | 0.50; 4.2 s | 0.23; 1.8 s |
+| Late; unfinished | 0; 0 | 0; 0 | 216; 58 | 0; 0 |
+| Orders; frames after an opt-out | 0; 0 | 0; 0 | 5; 2 | 0; 0 |
+
+The rest is the larger run. Its median decision took 0.29 s, and the slowest 1% over 1.5 s.
+
+| Phase | Half, 90%, last | Limit | Hosts | Computing | Kernel | Disk | Stolen | Idle |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Fill, by host | 181, 182, 203 s | 7 s: 750 GB at 0.65 CPU s/GB on 72 cores | Origins | 25 | 41 | 0 | 2 | 32 |
+| Halftime, last completion by cell | 97, 103, over 120 s | The simulator: 97, 102, 104 s | Replicas, first 45 s | 32 | 29 | 0 | 6 | 33 |
+| | | | Origins | 7 | 14 | 0 | 5 | 74 |
+| | | | Phones | 15 | 35 | 1 | 3 | 46 |
+
+Three phone hosts lost 29 to 46% of their time, and all but one of the late requests touched their cells. 94 of those belonged to healthy phones, most of which had moved into a starved cell and were accepted on an unmeasured link.
+Served share was lost in the first 3 s, when slow commits let the ledger overshoot, and later to the starved cells' bookings.
+
+| A replica with 20 cells and 127 requests a second, first 45 s | Cores | Messages a second | |
+| --- | --- | --- | --- |
+| The process | 3.2, or 0.16 per cell | All | 36,500, or 280 per request |
+| The planners' threads | 2.4 | Orders; their results | 13,400; 1,200 |
+| Of those, the rounds: the limit | 0.8, or 0.04 per cell | Progress; its acknowledgments | 5,300; 5,300 |
+| Handshakes, API, Raft and the replica's thread | 0.2 each | Leases | 4,100 |
+| The host, with its tunnel | 4.9 | `Status`; fetches with their results | 1,800; 1,700 |
+| | | Placement | 2,500; 5,500 in the first 10 s |
+
+Commits took 150 to 280 ms in the first 5 s. The leader's interfaces counted 377 MB/s in the first 10 s, and its memory peaked at 3.6 GB, against 47 MB/s and 1.9 GB for a follower. Each replica's host had 18,000 to 20,400 sockets.
+
+## Sixth account: halving a replica's cost
+
+All runs have the crowd of the fifth account with the new seed 48001, 12 origins of 6 cores, and one host of 4 cores per cell. The replay starts at least 240 s after the hosts.
+
+### Question: where does a replica's time go after the bug fixes of 0.6.0?
+
+One machine holds two real cells, so it shows neither a replica's profile with 20 cells nor what the leader of 100,000 phones sends. The run had commit 5b214e89 and replicas of 8 cores, which are not saturated, and used 107 core-hours.
+
+| | Real | Simulated |
+| --- | --- | --- |
+| Served; played | 64.8; 99.7% | 65.4; 99.9% |
+| Startup: median; p99 | 0.41; 2.7 s | 0.26; 2.1 s |
+| Decision: median; p99 | 0.16; 1.4 s | 0.07; 1.1 s |
+| Late or unfinished; orders after an opt-out | 0; 0 | 0; 0 |
+| Fill, by host: half, 90%, last | 136, 136, 139 s | |
+| Last completion, by cell | 96, 101, 106 s | 96, 101, 106 s |
+| Replicas' hosts, first 45 s: computing, kernel, stolen, idle | 18, 44, 0, 37% | |
+
+**No host lost any time, and these hosts were faster than those of the fifth account.** The unchanged design took 0.07 to 0.13 cores per cell, and commits took 14 to 19 ms. So absolute figures from different days
+cannot show a gain, and the comparisons below run both versions on the same hosts.
+
+- **Packets cost more than the process.** The hosts spent 3.5 cores in the kernel and the tunnel, of which the replica's own share was 0.5. A third of the 57,000 packets a second carried no message.
+- A request cost 308 messages, and 324 with the replies to `Echo`, which the metrics missed.
+- The interface counters see each packet twice, before and after the tunnel, so the leader's 377 MB/s were about 190.
+- Rounds were 22% of the process, admissions 10%, TCP reads and writes 13%, datagrams 6%, and waking threads 8%. The API, handshakes, Raft and its log took 4 to 5% each.
+- The leader kept 1 GB more than the followers from the fill on, and peaked at 3.7 GB when the archives fetched a snapshot.
+- Eight cells moved between healthy replicas in the first 45 s, and the replica that then had 23 cells held 19,500 files.
