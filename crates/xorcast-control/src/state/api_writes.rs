@@ -29,12 +29,20 @@ pub(super) struct AppliedWrites {
     /// Oldest first.
     #[serde(default, skip_serializing_if = "VecDeque::is_empty")]
     cancelled_ids: VecDeque<WriteId>,
+    /// The writes that change nothing if they are applied again, oldest first. Only a cancellation looks for them, and
+    /// their own list keeps a back end's many revocations from displacing `write_ids`.
+    #[serde(default, skip_serializing_if = "VecDeque::is_empty")]
+    idempotent_ids: VecDeque<WriteId>,
+}
+
+fn push_write_id(write_ids: &mut VecDeque<WriteId>, write_id: WriteId) {
+    write_ids.push_back(write_id);
+    write_ids.drain(..write_ids.len().saturating_sub(MAX_APPLIED_WRITE_COUNT));
 }
 
 impl AppliedWrites {
     fn record_write(&mut self, write_id: WriteId, response: &Response) {
-        self.write_ids.push_back(write_id);
-        self.write_ids.drain(..self.write_ids.len().saturating_sub(MAX_APPLIED_WRITE_COUNT));
+        push_write_id(&mut self.write_ids, write_id);
         if let Response::Clips(clips) = response
             && !clips.is_empty()
         {
@@ -62,6 +70,11 @@ impl AppliedWrites {
 /// Returns the ID that is recorded after `write_id` if its erasure has found a record.
 fn derive_erased_record_id(write_id: WriteId) -> WriteId {
     *xorcast_coding::hash_bytes(&write_id).first_chunk().expect("a hash is longer than a write ID")
+}
+
+/// Returns the ID that the token of every attempt of the request with `write_id` has. It is below 2^53.
+pub fn derive_token_id(write_id: WriteId) -> u64 {
+    (u128::from_le_bytes(write_id) >> (u128::BITS - f64::MANTISSA_DIGITS)) as u64
 }
 
 impl VenueState {
@@ -117,15 +130,23 @@ impl VenueState {
     }
 
     pub(super) fn cancel_write(&mut self, write_id: WriteId) -> Result<(), CommandError> {
-        if self.has_applied_write(write_id) {
+        if self.has_applied_write(write_id)
+            || self.applied_writes.idempotent_ids.contains(&write_id)
+            || self.issued_tokens.has_request(derive_token_id(write_id))
+        {
             return Err(CommandError::AppliedWrite);
         }
         let cancelled_ids = &mut self.applied_writes.cancelled_ids;
         if !cancelled_ids.contains(&write_id) {
-            cancelled_ids.push_back(write_id);
-            cancelled_ids.drain(..cancelled_ids.len().saturating_sub(MAX_APPLIED_WRITE_COUNT));
+            push_write_id(cancelled_ids, write_id);
         }
         Ok(())
+    }
+
+    /// Fails if the request for the token with `token_id` has been cancelled.
+    pub(super) fn check_token_request(&self, token_id: u64) -> Result<(), CommandError> {
+        let is_cancelled = self.applied_writes.cancelled_ids.iter().any(|&id| derive_token_id(id) == token_id);
+        if is_cancelled { Err(CommandError::CancelledWrite) } else { Ok(()) }
     }
 
     pub(super) fn apply_api_write(
@@ -159,6 +180,10 @@ impl VenueState {
             if erases_record {
                 self.applied_writes.record_write(derive_erased_record_id(write_id), response);
             }
+        } else if let (Some(write_id), Ok(_)) = (conditions.write_id, &result)
+            && self.command_level >= CommandLevel::VERSION_0_6
+        {
+            push_write_id(&mut self.applied_writes.idempotent_ids, write_id);
         }
         result
     }

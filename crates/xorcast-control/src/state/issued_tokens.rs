@@ -32,6 +32,10 @@ impl IssuedTokens {
         self.token_ids.iter().copied().filter(|token_id| !other.issue_times.contains_key(token_id))
     }
 
+    pub(super) fn has_request(&self, token_id: u64) -> bool {
+        self.issue_times.contains_key(&token_id)
+    }
+
     /// Returns the time of the request's first attempt.
     pub(super) fn record_request(&mut self, token_id: u64, now: Timestamp) -> Timestamp {
         if let Some(&issued_at) = self.issue_times.get(&token_id) {

@@ -45,6 +45,7 @@ pub(crate) use crate::command::CellAllocations;
 pub use allocation::AllocationJob;
 use allocation::CommittedAllocation;
 use api_writes::AppliedWrites;
+pub use api_writes::derive_token_id;
 use attendance::Attendance;
 use catalog::{Catalog, validate_catalog_command};
 use expired_requests::ExpiredRequest;
@@ -186,9 +187,11 @@ impl VenueState {
             Command::SetPeering(is_enabled) => self.is_peering_enabled = is_enabled,
             Command::RaiseCommandLevel(level) => self.command_level = self.command_level.max(level),
             Command::RecordTokenRequest { token_id, now } => {
+                self.check_token_request(token_id)?;
                 return Ok(Response::TokenIssuedAt(self.issued_tokens.record_request(token_id, now)));
             }
             Command::RecordPhoneTokenRequest { token_id, phone, now } => {
+                self.check_token_request(token_id)?;
                 return Ok(Response::TokenIssuedAt(self.issued_tokens.record_phone_request(token_id, phone, now)));
             }
             Command::WithToken { token_ids, .. } if self.is_token_revoked(token_ids) => {

@@ -338,11 +338,31 @@ fn repeated_revocation_does_not_suspend_a_resumed_renewal() {
 
 /// See journal/bugs/cancellation-denies-applied-revocation.md.
 #[test]
-#[should_panic(expected = "the cancellation denies the revocation")]
 fn cancellation_reports_an_applied_revocation() {
     let (mut state, write_id) = (create_current_state(), [7; 16]);
     let revocation = Command::RevokeToken { token_id: 7, kept_token_ids: vec![], keeps_phone_tokens: false };
     state.apply(&create_write(&state, WriteConditions { write_id: Some(write_id), ..Default::default() }, revocation));
     let response = state.apply(&Command::CancelWrite(write_id));
     assert_eq!(response, Response::Rejected(CommandError::AppliedWrite), "the cancellation denies the revocation");
+}
+
+/// See journal/bugs/cancellation-denies-applied-revocation.md.
+#[test]
+fn token_request_is_either_cancelled_or_applied() {
+    let (mut state, now) = (create_current_state(), xorcast_proto::Timestamp(1));
+    let create_requests = |write_id| {
+        let token_id = xorcast_control::derive_token_id(write_id);
+        [
+            Command::RecordTokenRequest { token_id, now },
+            Command::RecordPhoneTokenRequest { token_id, phone: PhoneId(1), now },
+        ]
+    };
+    for (index, write_id) in [[1; 16], [2; 16]].into_iter().enumerate() {
+        assert_eq!(state.apply(&create_requests(write_id)[index]), Response::TokenIssuedAt(now));
+        assert_eq!(state.apply(&Command::CancelWrite(write_id)), Response::Rejected(CommandError::AppliedWrite));
+    }
+    assert_eq!(state.apply(&Command::CancelWrite([3; 16])), Response::Done);
+    for request in create_requests([3; 16]) {
+        assert_eq!(state.apply(&request), Response::Rejected(CommandError::CancelledWrite));
+    }
 }

@@ -10,7 +10,7 @@ use xorcast_api::{
     IssuedToken, MAX_TOKEN_LIFETIME_S, Revocation, StaffToken, TokenRenewal, TokenRequest, TokenScope,
     get_phone_group_id,
 };
-use xorcast_control::{Command, CommandLevel, Response};
+use xorcast_control::{Command, CommandLevel, Response, derive_token_id};
 use xorcast_csv::normalize_id;
 use xorcast_net::{Claims, Scope, Token, get_timestamp};
 use xorcast_proto::Timestamp;
@@ -73,7 +73,7 @@ pub async fn issue_token(
     claims.group_id = (scope == TokenScope::Phone).then(|| get_phone_group_id(caller.id));
     // All attempts of a request share one ID, so that it is listed once, and one revocation covers them all.
     if let Some(write_id) = committer.conditions.write_id {
-        claims.id = (u128::from_le_bytes(write_id) >> (u128::BITS - f64::MANTISSA_DIGITS)) as u64;
+        claims.id = derive_token_id(write_id);
     }
     // They also share the time of the first, so that each gets the same token.
     let records_phone = *context.venue.command_level.lock() >= CommandLevel::VERSION_0_6;
@@ -81,8 +81,10 @@ pub async fn issue_token(
         Some(phone) => Command::RecordPhoneTokenRequest { token_id: claims.id, phone, now: get_timestamp() },
         None => Command::RecordTokenRequest { token_id: claims.id, now: get_timestamp() },
     };
-    let Response::TokenIssuedAt(issued_at) = wait_for_commit(context.proposer.commit_command(&command)).await? else {
-        unreachable!("the response to a token request is TokenIssuedAt");
+    let issued_at = match wait_for_commit(context.proposer.commit_command(&command)).await? {
+        Response::TokenIssuedAt(issued_at) => issued_at,
+        Response::Rejected(error) => return Err(error.into()),
+        _ => unreachable!("the response to a token request is TokenIssuedAt or Rejected"),
     };
     claims.expires_at = issued_at + Duration::from_secs(lifetime_s);
     let (token_id, expires_at_unix_s) = (claims.id, to_unix_seconds(claims.expires_at));
