@@ -99,5 +99,5 @@ revision and the client's key. `delayed_writes::every_route` takes the routes fr
 
 The changes to the state machine apply from command level 2. Until then, a repeated erasure and a generated poster behave as in 0.5.0.
 
-A rehearsal is not replicated, so it has no revision. A replica ignores the IDs of its last 1,024 rehearsals, but a first attempt that arrives after a later
-rehearsal's still ends that.
+A rehearsal is not replicated, so it has no revision. A replica ignores the IDs of its last 1,024 rehearsals, and compares
+[a base time](bugs/delayed-rehearsal-ends-later-one.md) for a first attempt.

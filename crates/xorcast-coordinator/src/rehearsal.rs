@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::{Instant, sleep_until};
 use xorcast_api::{Clip, Phase, RehearsalPlan, RehearsalStatus};
+use xorcast_control::CommandError;
 use xorcast_proto::{CoordinatorMessage, PhoneId, RehearsalInvitation, RehearsalReport};
 
 use crate::phone_table::PhoneTable;
@@ -27,20 +28,26 @@ struct Progress {
     reports: FxHashMap<PhoneId, Option<RehearsalReport>>,
     /// Newest first.
     recent_ids: VecDeque<u64>,
+    started_at: Option<std::time::Instant>,
 }
 
 impl Rehearsal {
     /// Ends any other rehearsal. Returns false for a repetition of the current one, or of a recent one.
-    pub fn begin_rehearsal(&self, plan: RehearsalPlan) -> bool {
+    /// Fails if another has begun since `base_time`, which precedes the request, because that one can be the later.
+    pub fn begin_rehearsal(&self, plan: RehearsalPlan, base_time: std::time::Instant) -> Result<bool, CommandError> {
         let (rehearsal_id, mut progress) = (Some(plan.rehearsal_id), self.0.lock());
         let is_new = !progress.recent_ids.contains(&plan.rehearsal_id);
         if is_new {
+            if progress.started_at >= Some(base_time) {
+                return Err(CommandError::WriteConflict("the rehearsal".to_owned()));
+            }
+            progress.started_at = Some(std::time::Instant::now());
             progress.status = RehearsalStatus { rehearsal_id, is_inviting: true, ..Default::default() };
             progress.reports = Default::default();
             progress.recent_ids.truncate(MAX_RECENT_COUNT - 1);
             progress.recent_ids.push_front(plan.rehearsal_id);
         }
-        is_new
+        Ok(is_new)
     }
 
     pub fn record_report(&self, phone: PhoneId, report: RehearsalReport) {

@@ -4,6 +4,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use xorcast_api::{Phase, RehearsalPlan, RehearsalStatus};
+use xorcast_net::BaseRevision;
 
 use super::audit::AuditEntry;
 use super::error::HttpError;
@@ -19,6 +20,7 @@ pub async fn get_rehearsal(State(context): ContextState) -> Json<RehearsalStatus
 pub async fn start_rehearsal(
     State(context): ContextState,
     Extension(audit_entry): Extension<AuditEntry>,
+    Extension(base_revision): Extension<BaseRevision>,
     Json(plan): Json<RehearsalPlan>,
 ) -> JsonResult<RehearsalStatus> {
     let RehearsalPlan { invited_share, burst_s, .. } = plan;
@@ -41,7 +43,9 @@ pub async fn start_rehearsal(
         ));
     }
     audit_entry.describe_request(format!("rehearse with a share of {invited_share} of the phones in {burst_s} s"));
-    if context.monitor.rehearsal.begin_rehearsal(plan) {
+    if context.monitor.rehearsal.begin_rehearsal(plan, base_revision.get_time())? {
+        // The listener then gives new connections a later base time.
+        context.venue.write_revision.send_modify(|_| {});
         tokio::spawn(context.bind_task(async move |context| {
             let send_message = |phone, message: &_| context.send_to_phone(phone, message);
             invite_phones(&context.monitor.rehearsal, &context.venue, &context.phones, plan, clips, send_message).await;

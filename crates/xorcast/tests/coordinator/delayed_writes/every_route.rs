@@ -279,7 +279,6 @@ async fn publication_conflicts_with_no_write_from_before_the_previous_response_o
 
 /// See journal/bugs/delayed-rehearsal-ends-later-one.md.
 #[tokio::test]
-#[should_panic(expected = "known bug: a delayed rehearsal ends a later one")]
 async fn delayed_first_attempt_of_a_rehearsal_does_not_end_a_later_one() {
     let fixture = Fixture::start().await.unwrap();
     let [delayed, later] = fixture.create_case("put", "/v1/rehearsal").await.unwrap();
