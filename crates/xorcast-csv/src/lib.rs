@@ -144,7 +144,7 @@ impl<R: Read> CsvReader<R> {
         loop {
             let mut record = std::mem::take(&mut row.record).into_byte_record();
             if !self.reader.read_byte_record(&mut record).map_err(|error| make_read_error(&row.name, error))? {
-                return row.period_check.take().finish(&row.name).map(|()| None);
+                return row.period_check.take().finish(&row.name, row.separator).map(|()| None);
             }
             row.line = find_first_line(&self.reader, &record);
             row.record = StringRecord::from_byte_record(record).map_err(|error| {
@@ -193,7 +193,7 @@ impl Row {
         let text = self.get_text(column);
         if T::IS_DECIMAL {
             self.check_decimal_mark(text)?;
-            if self.separator == b';' {
+            if self.separator != b',' {
                 self.period_check.borrow_mut().record_number(column, self.line, text);
             }
         }

@@ -1,4 +1,4 @@
-//! Spreadsheets that separate fields by semicolons group digits by periods, so `1.500` beside `900` can mean 1500.
+//! Only a comma as the separator shows that a file is not from a locale in which `1.500` beside `900` means 1500.
 
 use std::collections::BTreeMap;
 
@@ -31,10 +31,13 @@ impl PeriodCheck {
         }
     }
 
-    pub(crate) fn finish(self, name: &str) -> Result<(), CsvError> {
+    pub(crate) fn finish(self, name: &str, separator: u8) -> Result<(), CsvError> {
         for (column, numbers) in self.columns.into_iter().filter(|_| !self.has_decimal_period) {
             if let ColumnNumbers { ambiguous: Some((line, text)), has_integer: true } = numbers {
-                let (integer, decimal) = (text.replace('.', ""), text.replace('.', ","));
+                let (integer, decimal) = (
+                    text.replace('.', ""),
+                    if separator == b';' { text.replace('.', ",") } else { format!("{text}0") },
+                );
                 let message = format!("{column} is {text:?}, which is ambiguous; write {integer} or {decimal}");
                 return Err(CsvError::InvalidRow { name: name.to_owned(), line, message });
             }

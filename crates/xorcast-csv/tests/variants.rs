@@ -162,3 +162,16 @@ fn period_before_three_digits_is_ambiguous_beside_integers_and_semicolons() {
         assert_eq!(read_rows(rows).unwrap()[0].1, 1.5, "{rows}");
     }
 }
+
+/// See journal/bugs/tab-separated-period-misread.md.
+#[test]
+fn period_before_three_digits_is_ambiguous_beside_integers_with_tabs_and_bars() {
+    for separator in ["\t", "|"] {
+        let read_rows = |rows: &str| read_weights(format!("clip_id;weight\n{rows}").replace(';', separator).as_bytes());
+        let message = read_rows("a;1.500\nb;900").unwrap_err().to_string();
+        assert!(message.ends_with("which is ambiguous; write 1500 or 1.5000"), "{message}");
+        for rows in ["a;1.5000\nb;900", "a;1.500\nb;900\nc;0.250", "a;1.500\nb;900.000"] {
+            assert_eq!(read_rows(rows).unwrap()[0].1, 1.5, "{rows}");
+        }
+    }
+}
