@@ -12,4 +12,4 @@ A model tester found them while trying to break those fixes. 0.5.0 has none of t
 | Under `ulimit -n 1024`, 1,050 videos could not be published | Each unnamed temporary file holds a descriptor until the commit | Files beyond half of the limit have a name instead, so a kill can leave those | `file_beyond_the_descriptor_limit_holds_no_descriptor_and_is_deleted` |
 | `0030-05-31T18:00[UTC]` gave no embargo | A time with a zone in brackets skipped the check of the year | It has that check | `zone_in_brackets_overrides_the_option` |
 
-`goal.eng.hi.srt` therefore counts as Hindi, as in 0.5.0. `LANGUAGE=FILE` states the language of such a name.
+That made `goal.eng.hi.srt` Hindi, as in 0.5.0. The ISO 639-2 codes of the languages in ISO 639-1 now turn `hi` into a flag too (`hi_is_a_flag_after_a_code_of_three_letters`). A team's code can be one, as in `ger.vs.eng.hi.srt`; `LANGUAGE=FILE` states the language of such a name.

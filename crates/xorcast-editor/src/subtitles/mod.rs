@@ -1,6 +1,7 @@
 //! Reads subtitles, and converts SubRip to WebVTT, the format that players take.
 
 mod conversion;
+mod language_codes;
 
 use std::io::Read;
 use std::path::PathBuf;
@@ -9,6 +10,7 @@ use xorcast_api::Subtitles;
 use xorcast_proto::{MAX_SUBTITLE_BYTES, MediaType, is_language_tag};
 
 use self::conversion::convert_to_webvtt;
+use self::language_codes::is_three_letter_code;
 use crate::DraftError;
 
 /// BCP 47's tag for an unknown language.
@@ -56,8 +58,8 @@ fn find_language(file_name: &str) -> Option<String> {
         |tag: &String| is_language_tag(tag) && (tag.len() == 2 || MediaType::from_extension(tag).is_none());
     let language = suffixes.rsplit('.').find(|suffix| !is_flag(suffix)).map(|suffix| suffix.replace('_', "-"));
     let hindi = suffixes.rsplit('.').take_while(is_flag).find(|flag| flag.eq_ignore_ascii_case("hi"));
-    // Almost any word of three letters has the shape of a language tag, so it does not turn `hi` into a flag.
-    let precedes_hindi = |tag: &String| hindi.is_some() && tag.len() == 3;
+    // Almost any word of three letters has the shape of a language tag, so only a known code turns `hi` into a flag.
+    let precedes_hindi = |tag: &String| hindi.is_some() && tag.len() == 3 && !is_three_letter_code(tag);
     language.filter(|tag| is_language(tag) && !precedes_hindi(tag)).or(hindi.map(str::to_owned))
 }
 
@@ -89,6 +91,14 @@ mod tests {
             ("en.srt", "und"),
         ] {
             assert_eq!(SubtitleFile::parse_argument(text).unwrap().language, expected, "{text}");
+        }
+    }
+
+    /// See journal/bugs/regressions-of-publishing-fixes.md.
+    #[test]
+    fn hi_is_a_flag_after_a_code_of_three_letters() {
+        for code in ["eng", "ger", "DEU", "zul"] {
+            assert_eq!(SubtitleFile::parse_argument(&format!("goal.{code}.hi.srt")).unwrap().language, code);
         }
     }
 
