@@ -6,9 +6,9 @@ use tokio::io::{join, sink};
 use xorcast_net::{TokenError, answer_hello, send_hello};
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-    _ = send_hello(&mut join(bytes, sink()), None).now_or_never().unwrap();
+    _ = send_hello(&mut join(bytes, sink()), None, false).now_or_never().unwrap();
     let min_release = "0.5.0".parse().unwrap();
-    let check_token = |token: Option<xorcast_net::Token>| token.ok_or(TokenError::Missing);
+    let check_token = |token: Option<xorcast_net::Token>, _| token.ok_or(TokenError::Missing);
     if let Ok((_, peer)) = answer_hello(&mut join(bytes, sink()), min_release, check_token).now_or_never().unwrap() {
         assert!(peer.release >= min_release);
     }

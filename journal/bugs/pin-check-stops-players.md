@@ -10,7 +10,7 @@ A model tester found three regressions of [unchecked-version-urls.md](unchecked-
 | After the token's expiry, a downloaded clip's listed URL answered 502 | No replica answers such a phone | The read follows the rule of offline plays, which that token may make too |
 | While 2,400 other clips were published over a link of 0.5 Mbit/s, a read got 503 | The check waited for the whole listing, for at most 2 s | The answer to `KnownClipId` now names the clip's taken-down versions, so the check needs no listing. With a replica of 0.5.0, it still does |
 
-**Cost.** With an expired token, a listed URL that has been read can miss a takedown for up to `max_offline_age_s`. No code can avoid both that and the stopped player while replicas refuse the token.
+**Cost.** With an expired token, a listed URL that had been read could miss a takedown, until [replicas answered that query](expired-token-ends-resumption.md).
 The URL of the console's completed clip misses a takedown while the phone is cut off, as in 0.5.0.
 
 **Tests.** `completed_clip_of_the_console_needs_no_majority_until_its_release` (xorcast-phone), `pinned_url_outlasts_the_expiry_of_the_token_but_not_its_revocation` (system),

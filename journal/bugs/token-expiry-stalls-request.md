@@ -15,7 +15,7 @@ A model tester made a request 2 s before the token's expiry. It got a quarter of
 **Fix.** A replica keeps or accepts the connection while the phone has an open request. It refuses new requests on it, and sends `TokenExpired`, so that the app renews the token.
 An origin serves a valid grant or acceptance for up to 24 hours after the token's expiry. Fills and a revocation are unchanged.
 
-**Remainder.** [A jump, a long pause or a long suspension](expired-token-ends-resumption.md) still needs a valid token.
+**Remainder.** [A jump, a long pause or a long suspension](expired-token-ends-resumption.md) still needed a valid token, which has since been fixed.
 
 **Cost.** One new message kind, which apps of 0.5.0 skip; they see `Unavailable` until their request ends. An expired phone can read the catalog for that long.
 

@@ -23,6 +23,7 @@ mod confirmation;
 mod context;
 mod coordinator;
 mod cpu_starvation;
+mod expired_tokens;
 mod health;
 mod heartbeats;
 mod history;

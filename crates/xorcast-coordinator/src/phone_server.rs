@@ -19,11 +19,12 @@ use xorcast_net::{
     accept_client, get_timestamp,
 };
 use xorcast_proto::timing::TOKEN_GRACE_PERIOD;
-use xorcast_proto::{Capability, CoordinatorMessage, PhoneId, PhoneMessage, RefusalReason, RequestId};
+use xorcast_proto::{Capability, CoordinatorMessage, PhoneId, PhoneMessage};
 
 use crate::attendance::{record_attendance, record_revoked_phone};
 use crate::catalog_feed::CatalogFeed;
 use crate::context::Context;
+use crate::expired_tokens::{is_message_permitted, reject_message};
 use crate::input_lag::measure_input_lag;
 use crate::phone_table::{Connection, SessionState, Transport};
 use crate::phone_updates::{push_configs, send_config};
@@ -36,8 +37,6 @@ const MAX_MESSAGE_BYTES: usize = 512 << 10;
 const MAX_QUEUED_BYTES: usize = 1 << 20;
 /// Limit on the unhandled datagrams of one phone.
 const MAX_QUEUED_DATAGRAMS: usize = 16;
-/// Only an app that does not know `TokenExpired` sees this `retry_after`.
-const EXPIRED_TOKEN_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// Limit on the sum of [`get_message_cost`] over one second.
 const MAX_COST_PER_SECOND: usize = 2000;
 /// A connection is closed when its data has been unacknowledged for this long. TCP's backoff would otherwise stall it
@@ -89,12 +88,13 @@ pub async fn serve_phones(
         let (context, phone_runtime) = (context.clone(), Handle::current());
         let services = Services { catalog: catalog.clone(), proofs: proofs.clone() };
         handshake_runtime.spawn(async move {
-            let authorize = |claims| {
-                check_expiry(&context.health, &context.venue, &claims)?;
+            let authorize = |claims, needs_grace| {
+                let has_grace = needs_grace && has_expired(&context.health, &claims);
+                check_expiry(&context.health, &context.venue, &claims, has_grace)?;
                 context.check_revocation(&claims).inspect_err(|_| record_revoked_phone(&context, claims))?;
-                Ok((claims.require_phone()?, claims))
+                Ok((claims.require_phone()?, claims, has_grace))
             };
-            match acceptor.accept(stream, MAX_MESSAGE_BYTES, authorize).await {
+            match acceptor.accept_with_grace(stream, MAX_MESSAGE_BYTES, authorize).await {
                 Ok((identity, reader, writer)) => {
                     phone_runtime.spawn(serve_connection(context, services, identity, session, reader, writer));
                 }
@@ -110,7 +110,7 @@ pub async fn serve_phones(
 async fn serve_connection(
     context: Arc<Context>,
     services: Services,
-    (phone, claims): (PhoneId, Claims),
+    (phone, claims, has_grace): (PhoneId, Claims, bool),
     session_id: SessionId,
     reader: MessageReader,
     writer: MessageWriter,
@@ -123,6 +123,7 @@ async fn serve_connection(
     let connection = Connection {
         session: session_id,
         claims,
+        has_grace,
         sender: sender.clone(),
         channel_id,
         path: path.clone(),
@@ -133,6 +134,9 @@ async fn serve_connection(
         return;
     }
     let _version_count = context.metrics.phone_versions.add_connection(reader.get_peer_protocol().release);
+    if has_grace {
+        sender.send(&CoordinatorMessage::TokenExpired);
+    }
     if reader.get_peer_protocol().capabilities.contains(Capability::Datagrams) {
         sender.send(&CoordinatorMessage::DatagramKey(key));
     }
@@ -184,25 +188,14 @@ async fn forward_messages(
             context.metrics.received_traffic.record_message(&message, Transport::Stream);
             window_cost += get_message_cost(&message);
             match message {
+                _ if has_expired(&context.health, claims) && !is_message_permitted(context, phone, &message) => {
+                    reject_message(&message, sender)
+                }
                 PhoneMessage::Catalog(request) => services.catalog.answer_request(context, request, sender),
                 PhoneMessage::RequestProof { range, is_urgent } => {
                     services.proofs.answer_request(context, (range, is_urgent), sender)
                 }
                 PhoneMessage::Rehearsal(report) => context.monitor.rehearsal.record_report(phone, report),
-                // A phone repeats an accepted request if its cache has fewer pieces than the admission assumed.
-                PhoneMessage::Request { serial, .. }
-                    if has_expired(&context.health, claims)
-                        && !context.venue.read_state().is_request_resumable(RequestId { phone, serial }) =>
-                {
-                    sender.send(&CoordinatorMessage::TokenExpired);
-                    let reason = RefusalReason::Unavailable;
-                    sender.send(&CoordinatorMessage::Refused {
-                        serial,
-                        reason,
-                        retry_after: EXPIRED_TOKEN_RETRY_DELAY,
-                    });
-                }
-                PhoneMessage::Prefetch { .. } if has_expired(&context.health, claims) => {}
                 PhoneMessage::Echo { id } => _ = sender.send(&CoordinatorMessage::EchoReply { id }),
                 message => session.lock().router.handle_message(message, &mut outputs)?,
             }

@@ -18,6 +18,8 @@ const DATAGRAM_POLL_INTERVAL: Duration = Duration::from_millis(10);
 pub struct Connection {
     pub session: SessionId,
     pub claims: Claims,
+    /// The token had expired at the handshake, and the phone has asked for its grace period.
+    pub has_grace: bool,
     pub sender: MessageSender,
     pub channel_id: u64,
     pub path: Arc<DatagramPath>,

@@ -5,6 +5,7 @@ use std::time::Duration;
 use xorcast_control::{Phase, ReviewedSession, SessionAction, SessionLimits};
 use xorcast_net::{AcceptPolicy, Claims, TokenError, get_timestamp};
 use xorcast_proto::CoordinatorMessage;
+use xorcast_proto::timing::TOKEN_GRACE_PERIOD;
 
 use crate::configs::Configs;
 use crate::health::Health;
@@ -49,11 +50,11 @@ fn close_unauthorized_connections(health: &Health, venue: &SharedVenue, phones: 
         if connection.claims.is_revoked(|id| revoked_ids.contains(id)) {
             connection.sender.close();
         } else if has_expired(health, &connection.claims) {
-            expired_sessions.push((connection.claims, connection.sender.clone()));
+            expired_sessions.push((connection.claims, connection.has_grace, connection.sender.clone()));
         }
     });
-    for (claims, sender) in expired_sessions {
-        if check_expiry(health, venue, &claims).is_err() {
+    for (claims, has_grace, sender) in expired_sessions {
+        if check_expiry(health, venue, &claims, has_grace).is_err() {
             sender.close();
         }
     }
@@ -63,8 +64,11 @@ pub fn has_expired(health: &Health, claims: &Claims) -> bool {
     claims.expires_at <= get_timestamp() - health.clock_state.borrow().get_possible_lead()
 }
 
-/// A phone whose token has expired can have a connection while it has an open request, and gets no new one.
-pub fn check_expiry(health: &Health, venue: &SharedVenue, claims: &Claims) -> Result<(), TokenError> {
+/// A phone whose token has expired can have a connection while it has an open request, or with `has_grace` until the
+/// end of the grace period. [`crate::expired_tokens`] limits its messages.
+pub fn check_expiry(health: &Health, venue: &SharedVenue, claims: &Claims, has_grace: bool) -> Result<(), TokenError> {
+    let grace_period = if has_grace { TOKEN_GRACE_PERIOD } else { Duration::ZERO };
+    let claims = &Claims { expires_at: claims.expires_at + grace_period, ..*claims };
     let has_open_request = || claims.require_phone().is_ok_and(|phone| venue.read_state().has_open_request(phone));
     if has_expired(health, claims) && !has_open_request() { Err(TokenError::Expired) } else { Ok(()) }
 }

@@ -26,6 +26,7 @@ pub struct Connector {
     tls: TlsConnector,
     role: ServerRole,
     token: Option<Token>,
+    needs_grace: bool,
     emulated_rtt: Duration,
     dialer: Dialer,
 }
@@ -34,7 +35,14 @@ impl Connector {
     /// Returns a phone's connector. It adds the configuration's emulated round trip time.
     pub fn for_phone(config: &ClusterConfig, role: ServerRole, token: Token) -> Result<Self, ConfigError> {
         let tls = Arc::new(build_client_tls(&config.trust, role, None)?).into();
-        Ok(Self { tls, role, token: Some(token), emulated_rtt: config.get_emulated_rtt(), dialer: Dialer::new(config) })
+        Ok(Self {
+            tls,
+            role,
+            token: Some(token),
+            needs_grace: false,
+            emulated_rtt: config.get_emulated_rtt(),
+            dialer: Dialer::new(config),
+        })
     }
 
     /// Returns a phone's or an operator's connector to bus servers.
@@ -46,12 +54,18 @@ impl Connector {
     pub fn for_replica(config: &ClusterConfig, identity: &TlsIdentity) -> Result<Self, ConfigError> {
         let role = ServerRole::Coordinator;
         let tls = Arc::new(build_client_tls(&config.trust, role, Some(identity))?).into();
-        Ok(Self { tls, role, token: None, emulated_rtt: Duration::ZERO, dialer: Dialer::default() })
+        Ok(Self { tls, role, token: None, needs_grace: false, emulated_rtt: Duration::ZERO, dialer: Dialer::default() })
     }
 
     /// Shares `dialer` with the phone's other clients.
     pub fn with_dialer(self, dialer: Dialer) -> Self {
         Self { dialer, ..self }
+    }
+
+    /// With `needs_grace`, a replica accepts a phone's token for [`xorcast_proto::timing::TOKEN_GRACE_PERIOD`] after its
+    /// expiry, for what the phone has begun before.
+    pub fn with_grace(self, needs_grace: bool) -> Self {
+        Self { needs_grace, ..self }
     }
 
     /// Connects to the server that listens on `address`. The reader refuses messages above `max_message_bytes`.
@@ -117,7 +131,7 @@ impl Connector {
         let (mut stream, path) = self.dialer.connect(address, run_tls_handshake).await.map_err(|error| {
             if is_other_authority(&error) { ConnectError::Rejected(Rejection::OutdatedConfig) } else { error.into() }
         })?;
-        let protocol = send_hello(&mut stream, self.token.clone()).await?;
+        let protocol = send_hello(&mut stream, self.token.clone(), self.needs_grace).await?;
         Ok(((stream, protocol), path))
     }
 }
@@ -169,6 +183,16 @@ impl Acceptor {
         max_message_bytes: usize,
         authorize: impl FnOnce(Claims) -> Result<T, TokenError>,
     ) -> Result<(T, MessageReader, MessageWriter), ConnectError> {
+        self.accept_with_grace(stream, max_message_bytes, |claims, _| authorize(claims)).await
+    }
+
+    /// Like [`Self::accept`], and also passes the client's value of [`Connector::with_grace`] to `authorize`.
+    pub async fn accept_with_grace<T>(
+        &self,
+        stream: impl Into<AcceptedStream>,
+        max_message_bytes: usize,
+        authorize: impl FnOnce(Claims, bool) -> Result<T, TokenError>,
+    ) -> Result<(T, MessageReader, MessageWriter), ConnectError> {
         let (identity, stream) = self.authenticate_client(stream.into(), authorize).await?;
         let (reader, writer) = split_connection(stream, max_message_bytes);
         Ok((identity, reader, writer))
@@ -180,17 +204,19 @@ impl Acceptor {
         stream: impl Into<AcceptedStream>,
         authorize: impl FnOnce(Claims) -> Result<T, TokenError>,
     ) -> Result<(T, server::TlsStream<AcceptedStream>), ConnectError> {
-        let (identity, (stream, _)) = self.authenticate_client(stream.into(), authorize).await?;
+        let (identity, (stream, _)) = self.authenticate_client(stream.into(), |claims, _| authorize(claims)).await?;
         Ok((identity, stream))
     }
 
     async fn authenticate_client<T>(
         &self,
         stream: AcceptedStream,
-        authorize: impl FnOnce(Claims) -> Result<T, TokenError>,
+        authorize: impl FnOnce(Claims, bool) -> Result<T, TokenError>,
     ) -> Result<(T, (server::TlsStream<AcceptedStream>, PeerProtocol)), ConnectError> {
-        let check_token = |token: Option<Token>| {
-            authorize(token.ok_or(TokenError::Missing)?.verify(&self.token_key, get_timestamp() - self.clock_lead)?)
+        let check_token = |token: Option<Token>, needs_grace| {
+            let claims =
+                token.ok_or(TokenError::Missing)?.verify(&self.token_key, get_timestamp() - self.clock_lead)?;
+            authorize(claims, needs_grace)
         };
         run_handshake(accept_client(&self.tls, stream, self.min_release, check_token)).await
     }
@@ -210,7 +236,8 @@ impl ReplicaAcceptor {
         stream: impl Into<AcceptedStream>,
         max_message_bytes: usize,
     ) -> Result<(MessageReader, MessageWriter), ConnectError> {
-        let ((), stream) = run_handshake(accept_client(&self.0, stream.into(), Default::default(), |_| Ok(()))).await?;
+        let ((), stream) =
+            run_handshake(accept_client(&self.0, stream.into(), Default::default(), |_, _| Ok(()))).await?;
         Ok(split_connection(stream, max_message_bytes))
     }
 }
@@ -226,11 +253,12 @@ async fn accept_client<T>(
     tls: &ServerTls,
     stream: AcceptedStream,
     min_release: ReleaseVersion,
-    check_token: impl FnOnce(Option<Token>) -> Result<T, TokenError>,
+    check_token: impl FnOnce(Option<Token>, bool) -> Result<T, TokenError>,
 ) -> Result<(T, (server::TlsStream<AcceptedStream>, PeerProtocol)), ConnectError> {
     let connection = stream.get_connection();
     let mut stream = tls.accept_tls(stream).await?;
-    let admit_client = |token| check_token(token).inspect(|_| connection.set_class(ConnectionClass::Active));
+    let admit_client =
+        |token, needs_grace| check_token(token, needs_grace).inspect(|_| connection.set_class(ConnectionClass::Active));
     let (identity, protocol) = answer_hello(&mut stream, min_release, admit_client).await?;
     Ok((identity, (stream, protocol)))
 }

@@ -62,6 +62,10 @@ struct Hello {
     #[n(3)]
     #[cbor(default)]
     release: ReleaseVersion,
+    /// See [`crate::Connector::with_grace`].
+    #[n(4)]
+    #[cbor(default)]
+    needs_grace: bool,
 }
 
 /// Why a handshake cannot succeed.
@@ -114,10 +118,12 @@ impl Rejection {
 pub async fn send_hello(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     token: Option<Token>,
+    needs_grace: bool,
 ) -> Result<PeerProtocol, ConnectError> {
     let preamble = ClientPreamble { max_version: PROTOCOL_VERSION, token: None };
     let (min_version, capabilities) = (*SUPPORTED_VERSIONS.start(), Capabilities::list_own());
-    let hello = Hello { min_version, capabilities, token: token.map(Named), release: ReleaseVersion::get_own() };
+    let hello =
+        Hello { min_version, capabilities, token: token.map(Named), release: ReleaseVersion::get_own(), needs_grace };
     write_frames(stream, &[encode_message(&preamble), encode_cbor(&hello)]).await?;
     let preamble: Result<(), PreambleError> = read_preamble(stream).await?;
     if let Err(PreambleError::ProtocolVersion { client_version, server_version }) = preamble {
@@ -128,22 +134,24 @@ pub async fn send_hello(
 }
 
 /// Runs the server's side, and returns the result of `check_token` and the client's protocol.
+/// `check_token` also gets the client's `needs_grace`.
 pub async fn answer_hello<T>(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     min_release: ReleaseVersion,
-    check_token: impl FnOnce(Option<Token>) -> Result<T, TokenError>,
+    check_token: impl FnOnce(Option<Token>, bool) -> Result<T, TokenError>,
 ) -> Result<(T, PeerProtocol), ConnectError> {
     let ClientPreamble { max_version, .. } = read_preamble(stream).await?;
     if max_version < *SUPPORTED_VERSIONS.start() {
         return Err(reject_version(stream, max_version, *SUPPORTED_VERSIONS.start()).await);
     }
-    let Hello { min_version, capabilities, token, release } = read_message(stream, MAX_HANDSHAKE_BYTES).await?;
+    let Hello { min_version, capabilities, token, release, needs_grace } =
+        read_message(stream, MAX_HANDSHAKE_BYTES).await?;
     let Some(version) = select_version(&(min_version..=max_version)) else {
         return Err(reject_version(stream, min_version, PROTOCOL_VERSION).await);
     };
     let verdict = match release < min_release {
         true => Err(Rejection::OutdatedRelease { version: release, min_version: min_release }),
-        false => check_token(token.map(|Named(token)| token)).map_err(Rejection::Token),
+        false => check_token(token.map(|Named(token)| token), needs_grace).map_err(Rejection::Token),
     };
     let answer = verdict.as_ref().map(|_| PeerProtocol::describe_own(version));
     write_frames(stream, &[encode_message(&Ok::<(), PreambleError>(())), encode_cbor(&answer)]).await?;

@@ -21,6 +21,9 @@ use crate::{ClipVersion, RequestError};
 pub(super) const QUERY_INTERVAL: Duration = Duration::from_millis(300);
 /// Limit on the transfer of the listing's changes, after a majority has answered.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(2);
+/// The connections that a query with an expired token has opened stay this long for a player's next read.
+const GRACE_DEMAND_DURATION: Duration = Duration::from_secs(30);
+const EXPIRY: Rejection = Rejection::Token(TokenError::Expired);
 pub(crate) const UNAVAILABLE: RequestError =
     RequestError::Refused { reason: RefusalReason::Unavailable, retry_after: Duration::from_secs(1) };
 
@@ -31,6 +34,10 @@ pub(super) struct Currency {
     /// The fields of [`xorcast_proto::CatalogMessage::KnownClipId`].
     pub clip_id_queries: Queries<(bool, Option<u32>)>,
     rejection: watch::Sender<Option<Rejection>>,
+    /// The time of the latest query for a takedown with an expired token. Only a new demand notifies the watchers.
+    grace_demanded_at: watch::Sender<Option<Timestamp>>,
+    /// No replica answers such a query.
+    is_grace_refused: watch::Sender<bool>,
     /// The listing has every change that was committed before this time.
     synchronized_at: watch::Sender<Option<Timestamp>>,
     synchronization_requested: Notify,
@@ -54,6 +61,10 @@ impl<T> Queries<T> {
     }
 }
 
+fn is_recent_demand(demanded_at: Option<Timestamp>) -> bool {
+    demanded_at.is_some_and(|time| get_timestamp() - time < GRACE_DEMAND_DURATION)
+}
+
 impl Catalog {
     /// Sets the rejection that new requests fail with, and so does [`Self::synchronize_listing`].
     pub(crate) fn set_rejection(&self, rejection: Option<Rejection>) {
@@ -62,6 +73,20 @@ impl Catalog {
             self.0.confirmation.send_if_modified(|confirmation| confirmation.take().is_some());
         }
         self.0.currency.rejection.send_if_modified(|current| std::mem::replace(current, rejection) != rejection);
+    }
+
+    /// Returns whether the queries for takedowns need connections although the token has expired.
+    pub(crate) fn needs_grace(&self) -> bool {
+        is_recent_demand(*self.0.currency.grace_demanded_at.borrow())
+    }
+
+    /// Changes when [`Self::needs_grace`] starts to hold.
+    pub(crate) fn watch_grace_demands(&self) -> watch::Receiver<Option<Timestamp>> {
+        self.0.currency.grace_demanded_at.subscribe()
+    }
+
+    pub(crate) fn set_grace_refused(&self, is_refused: bool) {
+        self.0.currency.is_grace_refused.send_replace(is_refused);
     }
 
     /// Returns whether the listing has every change that was committed before the call. It is `false` if the changes
@@ -108,22 +133,43 @@ impl Catalog {
     /// Returns whether a stored or a taken-down clip has `clip_id`. The listing has only the stored ones.
     /// The errors are those of [`Self::synchronize_listing`].
     pub(crate) async fn is_known_clip_id(&self, clip_id: &str) -> Result<bool, RequestError> {
-        Ok(self.query_clip(clip_id).await?.0)
+        Ok(self.wait_for_answer(self.query_clip(clip_id)).await?.0)
     }
 
     /// Asks a majority whether `version` has been taken down before the call. Unlike [`Self::synchronize_listing`], whose
     /// errors it has, it waits for no change of another clip, unless the replica runs release 0.5.0.
+    /// An expired token is an error only if the replicas refuse its grace period.
     pub(crate) async fn query_takedown(&self, clip_id: &str, version: &ClipVersion) -> Result<bool, RequestError> {
-        if let (_, Some(taken_down_version)) = self.query_clip(clip_id).await? {
+        let answer = match self.wait_for_answer(self.query_clip(clip_id)).await {
+            Err(RequestError::Unauthorized(EXPIRY)) => self.wait_for_answer_with_grace(self.query_clip(clip_id)).await,
+            result => result,
+        };
+        if let (_, Some(taken_down_version)) = answer? {
             return Ok(version.version <= taken_down_version);
         }
         if self.synchronize_listing().await? { Ok(self.is_taken_down(clip_id, version)) } else { Err(UNAVAILABLE) }
     }
 
-    async fn query_clip(&self, clip_id: &str) -> Result<(bool, Option<u32>), RequestError> {
+    async fn query_clip(&self, clip_id: &str) -> (bool, Option<u32>) {
         let clip_id_hash = hash_bytes(clip_id.as_bytes());
         let build_request = |query_id| CatalogRequest::KnownClipId { query_id, clip_id_hash };
-        self.wait_for_answer(self.run_query(&self.0.currency.clip_id_queries, QUERY_INTERVAL, build_request)).await
+        self.run_query(&self.0.currency.clip_id_queries, QUERY_INTERVAL, build_request).await
+    }
+
+    async fn wait_for_answer_with_grace<T>(&self, query: impl Future<Output = T>) -> Result<T, RequestError> {
+        let Currency { grace_demanded_at, is_grace_refused, rejection, .. } = &self.0.currency;
+        if !self.needs_grace() {
+            is_grace_refused.send_replace(false);
+        }
+        grace_demanded_at.send_if_modified(|time| !is_recent_demand(time.replace(get_timestamp())));
+        let (mut rejection, mut is_refused) = (rejection.subscribe(), is_grace_refused.subscribe());
+        let is_final = |rejection: &Option<Rejection>| rejection.is_some_and(|rejection| rejection != EXPIRY);
+        tokio::select! {
+            biased;
+            Ok(Some(rejection)) = async { rejection.wait_for(is_final).await.map(|value| *value) } => Err(rejection.into()),
+            () = async { drop(is_refused.wait_for(|&is_refused| is_refused).await) } => Err(EXPIRY.into()),
+            answer = tokio::time::timeout(DECISION_TIMEOUT, query) => answer.or(Err(UNAVAILABLE)),
+        }
     }
 
     async fn wait_for_answer<T>(&self, query: impl Future<Output = T>) -> Result<T, RequestError> {

@@ -16,6 +16,7 @@ use xorcast_proto::timing::{HANDSHAKE_ROUND_TRIPS, STATUS_INTERVAL};
 use xorcast_proto::{ConfigUpdate, CoordinatorMessage, OriginRequest, ReplicaIndex};
 
 use super::configuration::Credentials;
+use super::delivery::EXPIRY;
 use super::replica_sender::{LIVENESS_ECHO_ID, ReplicaSender};
 use super::resumption::{ConnectionTester, REPLACEMENT_DELAY};
 
@@ -65,7 +66,12 @@ impl super::Driver {
         let liveness = Arc::new(Mutex::new(ConnectionLiveness::default()));
         let connect = || async {
             let credentials = self.get_credentials();
-            let result = credentials.replica_connector.connect(address, MAX_MESSAGE_BYTES).await;
+            let needs_grace = self.needs_grace();
+            let connector = credentials.replica_connector.clone().with_grace(needs_grace);
+            let result = connector.connect(address, MAX_MESSAGE_BYTES).await;
+            if needs_grace && matches!(result, Err(ConnectError::Rejected(EXPIRY))) {
+                self.record_grace_refusal();
+            }
             if let Some(path) = result.as_ref().ok().and_then(|(reader, _)| reader.get_path()) {
                 let round_trip = path.started_at.elapsed() / HANDSHAKE_ROUND_TRIPS;
                 self.update_delivery(|delivery, now, outputs| delivery.record_round_trip(now, round_trip, outputs));
@@ -77,6 +83,7 @@ impl super::Driver {
         };
         loop {
             let (mut retries, mut is_unreachable) = (self.connection_retries.subscribe(), false);
+            let mut grace_demands = self.catalog.watch_grace_demands();
             let (result, credentials) = match replacement.take() {
                 Some(attempt) => attempt,
                 None => {
@@ -118,6 +125,7 @@ impl super::Driver {
                     let result = tokio::select! {
                         result = self.receive_replica_messages(replica, &credentials.token, reader, &datagrams, &tester, &liveness) => result,
                         () = sender.wait_until_closed() => Err(ReceiveError::Closed),
+                        () = self.wait_for_end_of_grace(replica) => Err(ReceiveError::Closed),
                         attempt = tester.wait_for_replacement(&mut resumptions, &sender, connect_replacement) => {
                             replacement = Some(attempt);
                             self.silent_failures.notify_one();
@@ -158,6 +166,7 @@ impl super::Driver {
                 () = tokio::time::sleep(backoff.draw_delay(get_timestamp())) => {}
                 _ = retries.changed(), if is_unreachable => {}
                 _ = resumptions.changed() => {}
+                _ = grace_demands.changed() => {}
             }
         }
     }
@@ -223,6 +232,10 @@ impl super::Driver {
     fn set_replica_sender(&self, replica: ReplicaIndex, sender: Option<ReplicaSender>) {
         let is_connected = sender.is_some();
         self.catalog.set_replica_sender(replica, sender.as_ref().map(|sender| sender.stream.clone()));
+        self.set_grace_connection(replica, false);
+        if is_connected {
+            self.catalog.set_grace_refused(false);
+        }
         let mut state = self.delivery.lock();
         state.replicas.remove(&replica);
         state.revoking_replicas.remove(&replica);
@@ -234,9 +247,11 @@ impl super::Driver {
         });
         self.update_placement(|placement, _| placement.set_replica_connected(replica, is_connected));
         let state = self.delivery.lock();
+        let connected_replica_count = self.count_connected_replicas(&state);
+        let rejection = state.find_revocation().or(self.find_expiry());
         self.update_status(|status| {
             status.connection_fault = None;
-            (status.connected_replica_count, status.rejection) = (state.replicas.len(), state.find_revocation())
+            (status.connected_replica_count, status.rejection) = (connected_replica_count, rejection)
         });
     }
 

@@ -27,6 +27,7 @@ const STALL_GRACE_PERIOD: Duration = Duration::from_millis(5);
 /// A changed upload count is synced at most this often.
 const UPLOAD_SAVE_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) const REVOCATION: Rejection = Rejection::Token(TokenError::Revoked);
+pub(super) const EXPIRY: Rejection = Rejection::Token(TokenError::Expired);
 
 /// The tasks that perform outputs. The one for `origins` moves each item to a bounded queue at once, and the state
 /// machine has at most one job per download or offered clip.
@@ -94,6 +95,10 @@ impl DeliveryState {
 
     pub fn has_requests(&self) -> bool {
         !self.requests.is_empty()
+    }
+
+    pub fn has_accepted_requests(&self) -> bool {
+        self.requests.values().any(RequestPublisher::is_accepted)
     }
 
     fn has_unsaved_uploads(&self) -> bool {
@@ -246,10 +251,10 @@ impl Driver {
 
     /// `replica` keeps its connection with `token` only for the accepted requests.
     pub(super) fn handle_token_expiry(&self, replica: ReplicaIndex, token: &Token) {
-        let rejection = Rejection::Token(TokenError::Expired);
-        self.handle_rejection(replica, token, rejection);
+        self.set_grace_connection(replica, true);
+        self.handle_rejection(replica, token, EXPIRY);
         if *token == self.get_credentials().token {
-            self.fail_requests(rejection.into(), |request| !request.is_accepted());
+            self.fail_requests(EXPIRY.into(), |request| !request.is_accepted());
         } else {
             self.network_changes.send_replace(());
         }
@@ -266,7 +271,9 @@ impl Driver {
         }
         state.revoking_replicas.remove(&replica);
         state.revoking_replicas.extend((rejection == REVOCATION).then_some(replica));
+        let connected_replica_count = self.count_connected_replicas(&state);
         self.update_status(|status| {
+            status.connected_replica_count = connected_replica_count;
             (status.rejection, status.connection_fault) = (state.find_revocation().or(Some(rejection)), None)
         });
         drop(state);

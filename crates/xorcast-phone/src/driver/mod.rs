@@ -28,6 +28,7 @@ mod resumption;
 mod saves;
 mod scrubber;
 mod timer;
+mod token_grace;
 mod transmissions;
 
 use std::collections::BTreeSet;
@@ -85,6 +86,8 @@ pub(crate) struct Driver {
     is_suspended: std::sync::atomic::AtomicBool,
     /// The selected replicas whose last attempt to connect has failed.
     unreachable_replicas: watch::Sender<BTreeSet<ReplicaIndex>>,
+    /// The connected replicas that have reported the expiry of the token.
+    grace_replicas: watch::Sender<BTreeSet<ReplicaIndex>>,
     /// Notified when the app runs again after a suspension.
     resumptions: watch::Sender<()>,
     /// Notified when a connection to a replica has died without a packet, as those to the origins then have.
@@ -175,6 +178,7 @@ impl Driver {
             connection_demands: watch::Sender::default(),
             is_suspended: false.into(),
             unreachable_replicas: watch::Sender::default(),
+            grace_replicas: watch::Sender::default(),
             resumptions: watch::Sender::default(),
             silent_failures: Notify::new(),
             invitations: Default::default(),

@@ -2,6 +2,7 @@
 
 use hyper::StatusCode;
 use xorcast_net::{Rejection, TokenError};
+use xorcast_proto::timing::TOKEN_GRACE_PERIOD;
 
 use super::pins::{Pin, PinKind};
 use super::response::HttpError;
@@ -36,10 +37,11 @@ async fn is_pin_taken_down(context: &RouteContext, catalog: &Catalog, pin: &Pin)
     if catalog.is_taken_down(&pin.clip_id, &pin.version) {
         return Ok(true);
     }
+    let max_age = context.source.get_max_offline_age().min(TOKEN_GRACE_PERIOD);
     match catalog.query_takedown(&pin.clip_id, &pin.version).await {
-        // The pin's request outlasts the token, with which no replica can be asked. The rule of offline plays applies.
+        // Replicas of 0.5.0 answer no expired token. The rule of offline plays applies, within the grace period.
         Err(RequestError::Unauthorized(Rejection::Token(TokenError::Expired)))
-            if catalog.find_confirmed_clip(&pin.clip_id, context.source.get_max_offline_age()).is_ok() =>
+            if catalog.find_confirmed_clip(&pin.clip_id, max_age).is_ok() =>
         {
             Ok(false)
         }

@@ -368,7 +368,6 @@ async fn pinned_url_outlasts_the_expiry_of_the_token_but_not_its_revocation() ->
 
 /// journal/bugs/expired-token-ends-resumption.md
 #[tokio::test]
-#[should_panic(expected = "the URL serves a taken-down clip")]
 async fn pinned_url_ends_at_a_takedown_after_the_expiry_of_the_token() {
     let _permit = acquire_cluster_permit().await;
     let cluster = start_cluster(1).await.unwrap();

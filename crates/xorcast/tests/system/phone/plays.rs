@@ -235,7 +235,6 @@ async fn offline_play_is_readable_beside_a_paused_play_of_its_version() -> Resul
 
 /// See journal/bugs/expired-token-ends-resumption.md.
 #[tokio::test]
-#[should_panic(expected = "the play does not resume")]
 async fn play_resumes_after_its_token_has_expired() {
     use xorcast_net::{Claims, Scope, Token};
 
