@@ -99,6 +99,11 @@ pub struct Clip {
     /// The last holder that was excluded because the requesters did not hear it. Its exclusion may have ended.
     pub excluded_holder: Option<PhoneSlot>,
     layout: Option<Layout>,
+    /// The phones whose cached and encoded pieces are in `holders` and `held_pieces`: those that have shared or offered
+    /// the clip since [`Self::load_holders`]. Most phones of a cell are suspended, and send nothing during a request.
+    indexed_phones: Vec<u64>,
+    /// [`PhoneTable::change_count`] at the last [`Self::index_sharers`].
+    indexed_change_count: Option<u64>,
     /// For each piece, the phones that hold it. Empty until [`Self::load_holders`].
     holders: BitMatrix,
     /// For each phone, its cached and encoded pieces. Empty until [`Self::load_holders`].
@@ -149,6 +154,8 @@ impl Clip {
             bus_piece_count,
             excluded_holder: None,
             layout,
+            indexed_phones: vec![0; phones.get_sharers().len()],
+            indexed_change_count: None,
             holders: BitMatrix::new(0, phones.get_sharers().len()),
             held_pieces: BitMatrix::new(0, bits::count_words(bus_piece_count)),
             side_information: BitMatrix::new(0, bits::count_words(bus_piece_count)),
@@ -195,13 +202,28 @@ impl Clip {
         self.holders = BitMatrix::new(self.bus_piece_count, self.uncached_holders.len());
         self.held_pieces.reserve_rows(self.sources.len());
         self.counts = HolderCounts::new(self.bus_piece_count);
+        let mut pieces = Vec::new();
+        (0..self.sources.len()).for_each(|slot| self.insert_source(slot, &mut pieces));
+    }
+
+    /// Adds the pieces of the new sharers to the matrices. It must precede each choice of senders.
+    fn index_sharers(&mut self, phones: &PhoneTable) {
+        if !self.is_loaded || self.indexed_change_count == Some(phones.change_count()) {
+            return;
+        }
+        self.indexed_change_count = Some(phones.change_count());
+        let mut new_sharers = phones.get_sharers().to_vec();
+        bits::subtract(&mut new_sharers, &self.indexed_phones);
+        if bits::is_empty(&new_sharers) {
+            return;
+        }
+        bits::unite(&mut self.indexed_phones, &new_sharers);
         let placed_count = self.layout.map_or(0, |layout| layout.placed_piece_count);
         let placed_pieces = bits::create_full(self.bus_piece_count.min(placed_count as usize));
         let mut full_holders = vec![0; self.uncached_holders.len()];
         let mut pieces = Vec::new();
-        for slot in 0..self.sources.len() {
-            let source = &self.sources[slot];
-            if source.count_cached_pieces() >= placed_count && source.encoded_piece_count == 0 {
+        for slot in bits::iterate(&new_sharers) {
+            if self.sources[slot].count_cached_pieces() >= placed_count && !self.ignored_senders.contains(&slot) {
                 bits::insert(&mut full_holders, slot);
                 bits::unite(self.held_pieces.get_row_mut(slot), &placed_pieces);
             } else {
@@ -219,6 +241,7 @@ impl Clip {
         self.holders.widen_rows(word_count);
         self.held_pieces.reserve_rows(usize::from(self.is_loaded) * word_count * 64);
         self.uncached_holders.resize(word_count, 0);
+        self.indexed_phones.resize(word_count, 0);
         self.sources.resize(word_count * 64, Source::default());
         self.withdrawn_pieces.resize(word_count * 64, OnceLock::new());
         let source = Source::new(view.get_record(phones[slot].id, self.content), &phones[slot], self.content);
@@ -297,7 +320,10 @@ impl Clip {
     }
 
     fn insert_source(&mut self, slot: PhoneSlot, pieces: &mut Vec<PieceIndex>) {
-        if self.ignored_senders.contains(&slot) {
+        if self.sources[slot].encoded_piece_count > 0 {
+            bits::insert(&mut self.indexed_phones, slot);
+        }
+        if !bits::contains(&self.indexed_phones, slot) || self.ignored_senders.contains(&slot) {
             return;
         }
         self.list_held_pieces(slot, pieces);
@@ -359,6 +385,7 @@ impl Clip {
 
     /// Brings `counts` up to date, and returns its phones.
     fn count_caching_sharers(&mut self, phones: &PhoneTable) -> Vec<u64> {
+        self.index_sharers(phones);
         let (mut caching_sharers, mut counts) = (phones.get_sharers().to_vec(), std::mem::take(&mut self.counts));
         bits::subtract(&mut caching_sharers, &self.uncached_holders);
         let matrices = (&self.holders, &self.held_pieces);
@@ -434,6 +461,7 @@ impl Clip {
         sharer_count: usize,
         survival_probability: f64,
     ) {
+        self.index_sharers(phones);
         self.cached_supply = self.cached_fraction * sharer_count as f64;
         let uncached_holder_count = bits::count_common(&self.uncached_holders, phones.get_sharers());
         let is_current = self.refreshed_at.is_some_and(|(time, old_change_count, old_uncached_holder_count)| {
