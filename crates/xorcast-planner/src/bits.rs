@@ -156,6 +156,23 @@ pub fn is_empty(words: &[u64]) -> bool {
     !has_common_bit([words])
 }
 
+/// Starts to load `words` into the processor's cache. A cell's sets have left it between two rounds, and a loop that
+/// prefetches those of its next iterations waits for their misses together.
+#[inline(always)]
+pub fn prefetch(words: &[u64]) {
+    #[cfg(target_arch = "x86_64")]
+    for block in words.chunks(BLOCK_WORDS) {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        #[expect(unsafe_code)]
+        // SAFETY: every x86-64 processor has SSE, and the instruction accepts any address.
+        unsafe {
+            _mm_prefetch::<_MM_HINT_T0>(block.as_ptr().cast());
+        }
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = words;
+}
+
 /// Replaces the contents of `target` with `source`.
 #[inline]
 pub fn assign(target: &mut Vec<u64>, source: &[u64]) {

@@ -52,22 +52,24 @@ impl Cell {
         now: Timestamp,
         is_included: impl Fn(RequestSlot) -> bool,
     ) -> Vec<Demand> {
+        self.prefetch_supplies();
         let start = clock.get_start_time(now);
         let is_bus_usable = !bits::is_empty(self.phones.get_sharers()) && !clock.is_down();
         let min_delivery_ratio = (MIN_RELATIVE_DELIVERY_RATIO * self.delivery_ratio).max(self.get_min_delivery_ratio());
         let can_lose_all_relays = self.envelope.can_lose_all_sharers(self.phones.count_sharers());
-        let mut demands = Vec::with_capacity(2 * self.queue.len());
+        let (deadlines, mut kept_pieces) = (self.list_deadlines(), Vec::new());
+        let mut demands = Vec::with_capacity(deadlines.iter().map(|(.., segments)| segments.len()).sum());
         let mut requester_counts = vec![0; self.clips.capacity()];
         self.queue
             .iter()
             .for_each(|&slot| requester_counts[self.requests[slot].clip] += usize::from(is_included(slot)));
         // The pieces that each phone's link carries for its earlier requests.
-        let mut link_loads: FxHashMap<_, f64> = FxHashMap::default();
+        let mut link_loads = FxHashMap::<_, f64>::with_capacity_and_hasher(self.queue.len(), Default::default());
         // For each request, the part of the earlier segments' shortfall that the phone fetches itself.
         let mut fetched_counts = vec![0.0; self.requests.capacity()];
         // And the part of the earlier segments that its link could carry before the player needs them.
         let mut playback_counts = fetched_counts.clone();
-        for (delivery_deadline, slot, segments) in self.list_deadlines() {
+        for (delivery_deadline, slot, segments) in deadlines {
             let (request, clip) = (&self.requests[slot], &self.clips[self.requests[slot].clip]);
             let airtime_price = estimate_price(self, clip, self.requests.len() as f64);
             let (link, time_left_s) = (self.get_link(request.phone), delivery_deadline.seconds_since(start));
@@ -87,11 +89,8 @@ impl Cell {
                 - request.get_next_deadline().seconds_since(now - request.delivery.silence_shift);
             let fetch_delay_s =
                 f64::from(request.is_overdue(now) || request.is_fetch_stalled(now)) * elapsed_s.max(0.0);
-            let kept_pieces = request.withdrawn_pieces.as_ref().map(|withdrawn| {
-                Vec::from_iter(
-                    clip.available.iter().zip(withdrawn).map(|(available, withdrawn)| available & !withdrawn),
-                )
-            });
+            bits::assign(&mut kept_pieces, &clip.available);
+            bits::subtract(&mut kept_pieces, request.withdrawn_pieces.as_deref().unwrap_or_default());
             let states = segments.map(|segment| (segment, &request.segments[segment]));
             for (segment, state) in states.filter(|(_, state)| state.reported_deficit > 0) {
                 let piece_count = request.estimate_remaining(segment);
@@ -145,9 +144,7 @@ impl Cell {
                     demands.push(direct);
                     continue;
                 }
-                let count_supply =
-                    |available| bits::count_common_within(&request.unsent, available, clip.segments.get_mask(segment));
-                let supply = count_supply(kept_pieces.as_ref().unwrap_or(&clip.available));
+                let supply = bits::count_common_within(&request.unsent, &kept_pieces, clip.segments.get_mask(segment));
                 let is_supply_short = f64::from(supply) * direct.delivery_ratio < piece_count * SUPPLY_MARGIN;
                 let direct = Demand { is_supply_short, ..direct };
                 let fetch_time_s = (direct.due_in_s - link.round_trip.as_secs_f64()).max(GRANT_TIME_S / 2.0);
@@ -163,6 +160,21 @@ impl Cell {
         }
         self.limit_sharing(&mut demands);
         demands
+    }
+
+    /// Prefetches the sets from which the supply of each incomplete segment is counted. A round reads them too.
+    fn prefetch_supplies(&self) {
+        for (_, request) in &self.requests {
+            let clip = &self.clips[request.clip];
+            // The sets are not aligned to cache lines.
+            let prefetch_set = |set: &[u64]| bits::prefetch(&set[..set.len().min(clip.available.len() + 1)]);
+            prefetch_set(&request.unsent);
+            prefetch_set(&clip.available);
+            prefetch_set(request.withdrawn_pieces.as_deref().unwrap_or_default());
+            for (segment, _) in request.segments.iter().enumerate().filter(|(_, state)| state.reported_deficit > 0) {
+                bits::prefetch(&clip.segments.get_mask(segment)[..clip.available.len()]);
+            }
+        }
     }
 
     /// Lists each request's delivery deadlines with the incomplete segments that have them, earliest first.

@@ -32,6 +32,13 @@ pub fn find_paired_shares(cell: &Cell, survival_probability: f64) -> Vec<(Reques
     let sharer_count = cell.phones.count_sharers() as f64;
     for index in 0..candidates.len() {
         let (first, partners) = candidates[index..].split_first_mut().expect("the index is in range");
+        if first.free_count < 1.0 {
+            continue;
+        }
+        for second in partners.iter().filter(|second| second.free_count >= 1.0).take(MAX_PARTNER_COUNT) {
+            bits::prefetch(first.clip.side_information(second.slot));
+            bits::prefetch(second.clip.side_information(first.slot));
+        }
         for second in partners.iter_mut().filter(|second| second.free_count >= 1.0).take(MAX_PARTNER_COUNT) {
             if first.free_count < 1.0 {
                 break;
@@ -39,12 +46,8 @@ pub fn find_paired_shares(cell: &Cell, survival_probability: f64) -> Vec<(Reques
             if first.clip.family == second.clip.family {
                 continue;
             }
-            let [first_count, second_count] = [(&*first, &*second), (second, first)].map(|(own, other)| {
-                f64::from(bits::count_common(&own.free_pieces, own.clip.side_information(other.slot)))
-            });
-            if first_count.min(second_count) == 0.0 {
-                continue;
-            }
+            let Some(first_count) = first.count_held_pieces(second.slot) else { continue };
+            let Some(second_count) = second.count_held_pieces(first.slot) else { continue };
             // A sender holds a piece of each. The partner, which holds one of the two, cannot be it.
             let count_holders = |clip: &Clip| (clip.mean_holder_count - 1.0).max(0.0);
             let count_sendable = |own: &Clip, own_count: f64, other: &Clip, other_count: f64| {
@@ -96,6 +99,12 @@ fn build_candidate(cell: &Cell, slot: RequestSlot) -> Option<Candidate<'_>> {
 }
 
 impl Candidate<'_> {
+    /// Returns how many of the free pieces `partner` holds, or `None` if it holds none.
+    fn count_held_pieces(&self, partner: RequestSlot) -> Option<f64> {
+        let count = bits::count_common(&self.free_pieces, self.clip.side_information(partner));
+        (count > 0).then_some(count.into())
+    }
+
     /// Removes `count` of the free pieces that `partner` holds.
     fn take_pieces(&mut self, partner: RequestSlot, count: f64) {
         self.free_count -= count;
