@@ -85,7 +85,7 @@ impl GrantIssuer {
         self.advance_count =
             (self.advance_count - deadline_rate * elapsed_s).clamp(0.0, deadline_rate + MIN_GRANT_PIECES);
         // Most spare work has one due time, and only a new grant changes the pieces that are due by it.
-        let mut last_due_count = None;
+        let (mut queued_pieces, mut last_due_count) = (None, None);
         for work in &schedule.origin_work {
             if !cell.requests[work.part.request].is_reporting(now)
                 || (schedule.backlog_share > PACING_BACKLOG_SHARE && should_wait_for_own_link(now, cell, work))
@@ -115,9 +115,12 @@ impl GrantIssuer {
                 }
                 class => {
                     let rate = rates[class as usize].max(share_rate);
-                    let key = (class, due_at, self.next_serial);
+                    queued_pieces.take_if(|(serial, _)| *serial != self.next_serial);
+                    let (serial, queued) =
+                        queued_pieces.get_or_insert_with(|| (self.next_serial, self.open.list_queued_pieces(now, cell)));
+                    let key = (class, due_at, *serial);
                     last_due_count.take_if(|(last_key, _)| *last_key != key);
-                    let count_due = || (key, self.open.count_due_pieces(now, cell, class, due_at));
+                    let count_due = || (key, queued.count_due_pieces(class, due_at));
                     (rate * GRANT_TIME_S, last_due_count.get_or_insert_with(count_due).1)
                 }
             };

@@ -64,9 +64,29 @@ impl OpenGrant {
     }
 }
 
+fn get_filter_bit(request: RequestSlot) -> u128 {
+    1 << (request % u128::BITS as usize)
+}
+
+/// The pieces of each open grant that are not expected to be on its link yet, with its class and its due time.
+pub struct QueuedPieces(Vec<(Class, Timestamp, f64)>);
+
+impl QueuedPieces {
+    /// Returns those of `class` that are due by `due_at`.
+    pub fn count_due_pieces(&self, class: Class, due_at: Timestamp) -> f64 {
+        // A due time moves a little from round to round.
+        let is_due = |&&(other, time, _): &&(Class, Timestamp, f64)| {
+            other == class && time.seconds_since(due_at) <= GRANT_TIME_S
+        };
+        self.0.iter().filter(is_due).map(|&(.., piece_count)| piece_count).sum()
+    }
+}
+
 #[derive(Debug, Default)]
 pub struct OpenGrants {
     grants: Vec<OpenGrant>,
+    /// A Bloom filter of the requests whose own phones fetch `grants`. Most requests have no grant.
+    fetching_requests: u128,
     pub relays: RelayBuffers,
 }
 
@@ -75,6 +95,7 @@ impl OpenGrants {
         if grant.request.is_none() {
             self.relays.insert_pieces(grant.serial, grant.phone, grant.clip, grant.beneficiary, grant.pieces.clone());
         }
+        self.fetching_requests |= grant.request.map_or(0, get_filter_bit);
         self.grants.push(grant);
     }
 
@@ -146,22 +167,22 @@ impl OpenGrants {
         self.grants.iter().any(|grant| grant.request == Some(slot) && grant.work.class == Class::Deadline)
     }
 
-    /// Returns the open pieces of `class` that are due by `due_at`, less those that are expected to be on their links.
-    pub fn count_due_pieces(&self, now: Timestamp, cell: &Cell, class: Class, due_at: Timestamp) -> f64 {
-        // A due time moves a little from round to round.
-        let is_due = |grant: &OpenGrant| grant.due_at.seconds_since(due_at) <= GRANT_TIME_S;
+    /// Omits the overdue grants, and those of [`Class::Deadline`], which has no window.
+    pub fn list_queued_pieces(&self, now: Timestamp, cell: &Cell) -> QueuedPieces {
         let count_queued = |grant: &OpenGrant| {
             let piece_count = grant.pieces.len() as f64;
             let transfer_time_s = cell.get_link(grant.phone).piece_rate.map_or(0.0, |rate| piece_count / rate);
             let link_time_s = transfer_time_s + 2.0 * cell.get_extra_delay(grant.phone).as_secs_f64();
             piece_count * GRANT_TIME_S / (GRANT_TIME_S + link_time_s)
         };
-        let grants =
-            self.grants.iter().filter(|grant| grant.work.class == class && is_due(grant) && !grant.is_overdue(now));
-        grants.map(count_queued).sum()
+        let grants = self.grants.iter().filter(|grant| grant.work.class != Class::Deadline && !grant.is_overdue(now));
+        QueuedPieces(grants.map(|grant| (grant.work.class, grant.due_at, count_queued(grant))).collect())
     }
 
     fn count_own_pieces(&self, cell: &Cell, part: Part, is_counted: impl Fn(&OpenGrant) -> bool) -> f64 {
+        if self.fetching_requests & get_filter_bit(part.request) == 0 {
+            return 0.0;
+        }
         let count = self.count_pieces(|grant| grant.is_fetched_for(part) && is_counted(grant));
         (count - f64::from(cell.requests[part.request].segments[part.segment].open_fetch_piece_count)).max(0.0)
     }
@@ -204,6 +225,8 @@ impl OpenGrants {
             return;
         };
         let grant = self.grants.swap_remove(index);
+        let requests = self.grants.iter().filter_map(|other| other.request);
+        self.fetching_requests = requests.fold(0, |filter, request| filter | get_filter_bit(request));
         let (fetched, unfetched) = grant.pieces.split_at(grant.pieces.len().min(fetched_count as usize));
         for other in self.grants.iter_mut().filter(|other| other.issued_at < grant.issued_at && !fetched.is_empty()) {
             other.is_overtaken |= (other.work.class, other.deadline) <= (grant.work.class, grant.deadline);

@@ -70,6 +70,8 @@ pub struct PhoneTable {
     /// Counts the insertions into and removals from `sharers`.
     change_count: u64,
     are_leases_required: bool,
+    /// No sharer's lease expires before this time.
+    min_lease_expiry: Timestamp,
     /// Smoothed over the latest renewals.
     round_trip: Duration,
     /// Of all phones, at `quantiles_updated_at`.
@@ -95,6 +97,7 @@ impl Default for PhoneTable {
             report_counts: FxHashMap::default(),
             change_count: 0,
             are_leases_required: false,
+            min_lease_expiry: Timestamp(0),
             round_trip: Duration::ZERO,
             median_round_trip: Duration::ZERO,
             slow_downlink_rates: None,
@@ -286,6 +289,7 @@ impl PhoneTable {
     pub fn shorten_lease(&mut self, slot: PhoneSlot, expires_at: Timestamp) {
         let phone = &mut self.phones[slot];
         phone.lease_expires_at = phone.lease_expires_at.min(expires_at);
+        self.min_lease_expiry = self.min_lease_expiry.min(expires_at);
     }
 
     /// Treats `slot` as crashed. The duration doubles if its last exclusion has ended less than `max_duration` ago.
@@ -314,13 +318,15 @@ impl PhoneTable {
         self.are_leases_required = has_requests;
         self.expire_exclusions(now);
         self.update_link_quantiles(now);
-        if !has_requests {
+        if !has_requests || now < self.min_lease_expiry {
             return;
         }
         let is_expired = |&slot: &PhoneSlot| self.phones[slot].lease_expires_at <= now;
         for slot in bits::iterate(&self.sharers).filter(is_expired).collect::<Vec<_>>() {
             self.set_sharer(slot, false);
         }
+        let expiries = bits::iterate(&self.sharers).map(|slot| self.phones[slot].lease_expires_at);
+        self.min_lease_expiry = expiries.min().unwrap_or(now);
     }
 
     /// Records that `reporter` received a wrong symbol from `sender`.
@@ -367,6 +373,9 @@ impl PhoneTable {
     }
 
     fn set_sharer(&mut self, slot: PhoneSlot, is_sharer: bool) {
+        if is_sharer {
+            self.min_lease_expiry = self.min_lease_expiry.min(self.phones[slot].lease_expires_at);
+        }
         if self.is_sharer(slot) != is_sharer {
             self.sharers[slot / 64] ^= 1 << (slot % 64);
             self.change_count += 1;
