@@ -10,7 +10,7 @@ use xorcast_proto::{MAX_SEGMENTS, Timestamp};
 use crate::bits;
 use crate::bus_clock::BusClock;
 use crate::cell::Cell;
-use crate::flow::Flow;
+use crate::flow::Flows;
 use crate::relays::has_relay;
 use crate::request::{MIN_MEASURED_RATIO, RequestSlot};
 use crate::schedule::GRANT_TIME_S;
@@ -247,13 +247,12 @@ impl Cell {
 
     /// Sets each `overlap_count` from the pieces that the earlier demands of the flow lack too.
     fn limit_sharing(&self, demands: &mut [Demand]) {
-        let mut flows: FxHashMap<usize, Flow> = FxHashMap::default();
+        let mut flows = Flows::new(self);
         for demand in demands.iter_mut().filter(|demand| demand.bus_piece_count > 0.0 && self.is_multicast()) {
             let request = &self.requests[demand.request];
             let clip = &self.clips[request.clip];
             if clip.requesters.len() > 1 {
-                let flow = flows.entry(demand.flow).or_insert_with(|| Flow::new(clip, demand.segment));
-                flow.append_request(request, demand, 1.0 - self.delivery_ratio);
+                flows.append_demand(clip, request, demand, 1.0 - self.delivery_ratio);
             }
         }
     }

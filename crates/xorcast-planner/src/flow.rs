@@ -3,8 +3,11 @@
 //! A piece that all of them lack serves all. Those run out soon if there are many requesters with large caches, and
 //! each further transmission then serves only some. A requester that is stalled shares none.
 
+use std::ops::Range;
+
 use rustc_hash::FxHashMap;
 use xorcast_admission::Demand;
+use xorcast_proto::MAX_SEGMENTS;
 
 use crate::bits;
 use crate::cell::Cell;
@@ -13,33 +16,57 @@ use crate::request::Request;
 
 /// The slowest of `n` receivers needs about `LOSS_SPREAD * ln(n)` times their mean losses in addition.
 const LOSS_SPREAD: f64 = 0.15;
+/// Save the reallocations of [`Flows`] in a typical cell.
+const FLOW_CAPACITY: usize = 64;
+const WORD_CAPACITY: usize = 4096;
+
+/// The flows of one list of demands.
+pub struct Flows {
+    /// For each [`Demand::flow`], its index in `flows` plus 1, or 0.
+    positions: Vec<u32>,
+    flows: Vec<Flow>,
+    /// Each flow has three sets: the available pieces of its segment, those that all requests lack, and those that any lacks.
+    words: Vec<u64>,
+}
 
 /// A deadline-ordered prefix of the requests for one segment of one clip.
-pub struct Flow {
-    /// Three sets: the available pieces of the segment, those that all requests lack, and those that any lacks.
-    sets: Vec<u64>,
+struct Flow {
+    /// Its sets in [`Flows::words`].
+    words: Range<usize>,
     /// Pieces that the bus carries for the prefix.
     piece_count: f64,
     request_count: usize,
 }
 
-impl Flow {
-    pub fn new(clip: &Clip, segment: usize) -> Self {
-        let (mut sets, word_count) = (Vec::with_capacity(3 * clip.available.len()), clip.available.len());
-        sets.extend_from_slice(&clip.available);
-        bits::intersect(&mut sets, clip.segments.get_mask(segment));
-        sets.extend_from_within(..);
-        sets.resize(3 * word_count, 0);
-        Self { sets, piece_count: 0.0, request_count: 0 }
+impl Flows {
+    pub fn new(cell: &Cell) -> Self {
+        let positions = vec![0; cell.clips.capacity() * MAX_SEGMENTS];
+        Self { positions, flows: Vec::with_capacity(FLOW_CAPACITY), words: Vec::with_capacity(WORD_CAPACITY) }
     }
 
-    /// Sets `demand.overlap_count`.
-    pub fn append_request(&mut self, request: &Request, demand: &mut Demand, cell_loss: f64) {
-        let word_count = self.sets.len() / 3;
-        let (available, lacked) = self.sets.split_at_mut(word_count);
-        let (lacked_by_all, lacked_by_any) = lacked.split_at_mut(word_count);
-        let [universal_count, useful_count, candidate_count] =
-            bits::accumulate_set(lacked_by_all, lacked_by_any, &request.unsent, available).map(f64::from);
+    /// Sets `demand.overlap_count`. `demand` is of `request`, and `request` of `clip`.
+    pub fn append_demand(&mut self, clip: &Clip, request: &Request, demand: &mut Demand, cell_loss: f64) {
+        if self.positions[demand.flow] == 0 {
+            let start = self.words.len();
+            self.words.extend_from_slice(&clip.available);
+            bits::intersect(&mut self.words[start..], clip.segments.get_mask(demand.segment));
+            self.words.extend_from_within(start..);
+            self.words.resize(start + 3 * clip.available.len(), 0);
+            self.flows.push(Flow { words: start..self.words.len(), piece_count: 0.0, request_count: 0 });
+            self.positions[demand.flow] = self.flows.len() as u32;
+        }
+        let flow = &mut self.flows[self.positions[demand.flow] as usize - 1];
+        let (available, lacked) = self.words[flow.words.clone()].split_at_mut(clip.available.len());
+        let (lacked_by_all, lacked_by_any) = lacked.split_at_mut(available.len());
+        let counts = bits::accumulate_set(lacked_by_all, lacked_by_any, &request.unsent, available);
+        flow.append_request(request, demand, counts, cell_loss);
+    }
+}
+
+impl Flow {
+    /// `counts` are those of [`bits::accumulate_set`].
+    fn append_request(&mut self, request: &Request, demand: &mut Demand, counts: [u32; 3], cell_loss: f64) {
+        let [universal_count, useful_count, candidate_count] = counts.map(f64::from);
         // Pieces from the origin serve all. Beyond those and the universal ones, any candidate may be sent.
         let other_count = (self.piece_count - demand.shortfall - universal_count).max(0.0);
         let sent_share = (other_count / (candidate_count - universal_count).max(1.0)).min(1.0);

@@ -25,7 +25,7 @@ use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use xorcast_admission::time_budget::{FAULT_GAP_S, get_usable_time_s};
-use xorcast_admission::{Conditions, Demand, Envelope, FlowMaxima, Scenario, Work, compute_schedule, group_by_request};
+use xorcast_admission::{Conditions, Demand, Envelope, FlowMaxima, Scenario, Work, compute_schedule};
 
 use crate::bus_clock::{BusClock, ROUND_DURATION};
 use crate::cell::Cell;
@@ -295,11 +295,16 @@ fn count_deliverable_overflow((work, demand): (&Work, &Demand)) -> f64 {
 /// Lists a small grant for each request whose link is unknown, and which may need it. Its pieces are due last.
 /// Only a shortfall makes it as urgent as a player's pieces.
 fn list_probes(demands: &[Demand], is_bus_loaded: bool) -> impl Iterator<Item = OriginWork> {
-    let is_unmeasured = |demand: &&Demand| !demand.is_link_measured;
-    let demands = Vec::from_iter(demands.iter().filter(is_unmeasured).copied());
-    group_by_request(&demands).into_iter().filter_map(move |parts| {
-        let last = parts.last().filter(|last| last.is_reachable && last.link_deficit > 0.0)?;
-        let is_needed = is_bus_loaded || parts.iter().any(|part| part.shortfall_after_loss > 0.0);
+    // Each request's last demand, and whether a sharer loss would leave it a shortfall, in the order of the first ones.
+    let (mut requests, mut indexes) = (Vec::new(), FxHashMap::default());
+    for demand in demands.iter().filter(|demand| !demand.is_link_measured) {
+        let index = *indexes.entry(demand.request).or_insert(requests.len());
+        requests.resize(requests.len().max(index + 1), (demand, false));
+        requests[index] = (demand, requests[index].1 || demand.shortfall_after_loss > 0.0);
+    }
+    requests.retain(|(last, _)| last.is_reachable && last.link_deficit > 0.0);
+    requests.into_iter().filter_map(move |(last, is_exposed)| {
+        let is_needed = is_bus_loaded || is_exposed;
         let class = if last.shortfall > 0.0 { Class::Playback } else { Class::Spare };
         let work = OriginWork::new(last, class, PROBE_PIECES, OUTCOME_TIME_S);
         (is_needed && last.piece_count >= MIN_GRANT_PIECES).then_some(work)
