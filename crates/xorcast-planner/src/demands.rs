@@ -44,6 +44,32 @@ impl Cell {
         self.list_demands(clock, now, |slot| is_included(slot) && self.requests[slot].is_booked(now))
     }
 
+    /// Returns [`Self::list_booked_demands`] for `is_included`, given its result `demands` for all requests.
+    pub fn exclude_requests(
+        &self,
+        clock: &BusClock,
+        now: Timestamp,
+        demands: &[Demand],
+        is_included: impl Fn(RequestSlot) -> bool,
+    ) -> Vec<Demand> {
+        // A request affects only the demands of its clip and of its phone, and those that they affect.
+        let mut is_affected = vec![false; self.requests.capacity()];
+        let mut unvisited = Vec::from_iter(self.queue.iter().copied().filter(|&slot| !is_included(slot)));
+        while let Some(slot) = unvisited.pop() {
+            if !std::mem::replace(&mut is_affected[slot], true) {
+                let request = &self.requests[slot];
+                unvisited.extend(&self.clips[request.clip].requesters);
+                unvisited.extend(self.queue.iter().filter(|&&other| self.requests[other].phone == request.phone));
+            }
+        }
+        let queue = Vec::from_iter(self.queue.iter().copied().filter(|&slot| is_affected[slot]));
+        let is_counted = |slot| is_included(slot) && self.requests[slot].is_booked(now);
+        let mut result = demands.to_vec();
+        let outdated = result.iter_mut().filter(|demand| is_affected[demand.request]);
+        outdated.zip(self.measure_demands(clock, now, &queue, is_counted)).for_each(|(old, new)| *old = new);
+        result
+    }
+
     /// Returns the demands of the incomplete segments in deadline order, for a schedule that is planned at `now`.
     /// A request for which `is_included` is false keeps its position, but has no work and shares none.
     pub fn list_demands(
@@ -53,18 +79,27 @@ impl Cell {
         is_included: impl Fn(RequestSlot) -> bool,
     ) -> Vec<Demand> {
         self.prefetch_supplies();
+        self.measure_demands(clock, now, &self.queue, is_included)
+    }
+
+    /// Returns the demands of `queue`, a subsequence of the cell's that has all requests of its clips and of its phones.
+    fn measure_demands(
+        &self,
+        clock: &BusClock,
+        now: Timestamp,
+        queue: &[RequestSlot],
+        is_included: impl Fn(RequestSlot) -> bool,
+    ) -> Vec<Demand> {
         let start = clock.get_start_time(now);
         let is_bus_usable = !bits::is_empty(self.phones.get_sharers()) && !clock.is_down();
         let min_delivery_ratio = (MIN_RELATIVE_DELIVERY_RATIO * self.delivery_ratio).max(self.get_min_delivery_ratio());
         let can_lose_all_relays = self.envelope.can_lose_all_sharers(self.phones.count_sharers());
-        let (deadlines, mut kept_pieces) = (self.list_deadlines(), Vec::new());
+        let (deadlines, mut kept_pieces) = (self.list_deadlines(queue), Vec::new());
         let mut demands = Vec::with_capacity(deadlines.iter().map(|(.., segments)| segments.len()).sum());
         let mut requester_counts = vec![0; self.clips.capacity()];
-        self.queue
-            .iter()
-            .for_each(|&slot| requester_counts[self.requests[slot].clip] += usize::from(is_included(slot)));
+        queue.iter().for_each(|&slot| requester_counts[self.requests[slot].clip] += usize::from(is_included(slot)));
         // The pieces that each phone's link carries for its earlier requests.
-        let mut link_loads = FxHashMap::<_, f64>::with_capacity_and_hasher(self.queue.len(), Default::default());
+        let mut link_loads = FxHashMap::<_, f64>::with_capacity_and_hasher(queue.len(), Default::default());
         // For each request, the part of the earlier segments' shortfall that the phone fetches itself.
         let mut fetched_counts = vec![0.0; self.requests.capacity()];
         // And the part of the earlier segments that its link could carry before the player needs them.
@@ -178,9 +213,9 @@ impl Cell {
     }
 
     /// Lists each request's delivery deadlines with the incomplete segments that have them, earliest first.
-    fn list_deadlines(&self) -> Vec<(Timestamp, RequestSlot, Range<usize>)> {
-        let mut deadlines = Vec::with_capacity(self.queue.len());
-        for &slot in &self.queue {
+    fn list_deadlines(&self, queue: &[RequestSlot]) -> Vec<(Timestamp, RequestSlot, Range<usize>)> {
+        let mut deadlines = Vec::with_capacity(queue.len());
+        for &slot in queue {
             let (request, mut end) = (&self.requests[slot], 0);
             for segments in request.segments.chunk_by(|left, right| left.delay == right.delay) {
                 end += segments.len();

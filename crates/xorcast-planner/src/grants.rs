@@ -116,8 +116,8 @@ impl GrantIssuer {
                 class => {
                     let rate = rates[class as usize].max(share_rate);
                     queued_pieces.take_if(|(serial, _)| *serial != self.next_serial);
-                    let (serial, queued) =
-                        queued_pieces.get_or_insert_with(|| (self.next_serial, self.open.list_queued_pieces(now, cell)));
+                    let (serial, queued) = queued_pieces
+                        .get_or_insert_with(|| (self.next_serial, self.open.list_queued_pieces(now, cell)));
                     let key = (class, due_at, *serial);
                     last_due_count.take_if(|(last_key, _)| *last_key != key);
                     let count_due = || (key, queued.count_due_pieces(class, due_at));
