@@ -3,9 +3,9 @@
 //! A phone holds a piece if the committed placement says so, if it offers the completed clip, or if it has
 //! reported fetching the piece under a grant.
 
-use std::sync::OnceLock;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use xorcast_admission::{CacheDispersion, HolderHistogram, estimate_surviving_share};
 use xorcast_placement::list_pieces;
 use xorcast_proto::{ContentId, Hash, Layout, PieceIndex, Role, SubsetFamily, Timestamp, count_code_pieces};
@@ -30,12 +30,12 @@ const MIN_SURPLUS_SUPPLY: f64 = 1.3;
 const MAX_REFRESH_DELAY: Duration = Duration::from_secs(2);
 
 /// Identifies what has been loaded for one phone, so that an unchanged phone is not loaded again.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct Source {
     role: Role,
     prefix_length: u32,
     kept_length: u32,
-    retracted: Box<[PieceIndex]>,
+    retracted_count: u32,
     /// The phone can encode the pieces with indexes below this from its completed copy.
     encoded_piece_count: u32,
     is_copy_withdrawn: bool,
@@ -51,7 +51,7 @@ impl Source {
                 role: record.role,
                 prefix_length: record.prefix_length,
                 kept_length: record.kept_length,
-                retracted: record.retracted.into(),
+                retracted_count: record.retracted.len() as u32,
                 encoded_piece_count,
                 is_copy_withdrawn,
             },
@@ -60,12 +60,16 @@ impl Source {
     }
 
     fn count_cached_pieces(&self) -> u32 {
-        self.prefix_length.saturating_sub(self.retracted.len() as u32)
+        self.prefix_length.saturating_sub(self.retracted_count)
     }
 
     fn has_withdrawal(&self) -> bool {
         self.kept_length < self.prefix_length || self.is_copy_withdrawn
     }
+}
+
+fn get_retracted_pieces(record: Option<PlacementRecord<'_>>) -> Option<&[PieceIndex]> {
+    record.map(|record| record.retracted).filter(|pieces| !pieces.is_empty())
 }
 
 /// Index of a clip in its cell.
@@ -111,8 +115,10 @@ pub struct Clip {
     /// For each request slot, the pieces that the requester can cancel from an XOR.
     side_information: BitMatrix,
     sources: Vec<Source>,
-    /// Parallels `sources`: the held pieces that the phone has withdrawn.
-    withdrawn_pieces: Vec<OnceLock<Box<[PieceIndex]>>>,
+    /// The retracted pieces of each of `sources` that has any.
+    retracted_pieces: FxHashMap<PhoneSlot, Box<[PieceIndex]>>,
+    /// The held pieces that each of `indexed_phones` has withdrawn, if it has a withdrawal.
+    withdrawn_pieces: FxHashMap<PhoneSlot, Box<[PieceIndex]>>,
     /// Counts the sharers that are not in `uncached_holders`, as of the last [`Self::count_caching_sharers`].
     counts: HolderCounts,
     /// Phones that hold pieces outside their cache.
@@ -133,7 +139,9 @@ impl Clip {
         let bus_piece_count = Self::count_bus_pieces(source_piece_count, layout, delivery_ratio);
         let mut sources = vec![Source::default(); phones.get_sharers().len() * 64];
         let records = view.list_records(&Vec::from_iter(phones.iter().map(|(_, phone)| phone.id)), spec.content);
+        let mut retracted_pieces = FxHashMap::default();
         for ((slot, phone), record) in phones.iter().zip(records) {
+            retracted_pieces.extend(get_retracted_pieces(record).map(|pieces| (slot, pieces.into())));
             sources[slot] = Source::new(record, phone, spec.content);
         }
         let cached_count: f64 = sources.iter().map(|source| f64::from(source.count_cached_pieces())).sum();
@@ -159,7 +167,8 @@ impl Clip {
             holders: BitMatrix::new(0, phones.get_sharers().len()),
             held_pieces: BitMatrix::new(0, bits::count_words(bus_piece_count)),
             side_information: BitMatrix::new(0, bits::count_words(bus_piece_count)),
-            withdrawn_pieces: vec![OnceLock::new(); sources.len()],
+            retracted_pieces,
+            withdrawn_pieces: FxHashMap::default(),
             sources,
             counts: HolderCounts::default(),
             uncached_holders: vec![0; phones.get_sharers().len()],
@@ -226,6 +235,7 @@ impl Clip {
             if self.sources[slot].count_cached_pieces() >= placed_count && !self.ignored_senders.contains(&slot) {
                 bits::insert(&mut full_holders, slot);
                 bits::unite(self.held_pieces.get_row_mut(slot), &placed_pieces);
+                self.insert_withdrawn_pieces(slot);
             } else {
                 self.insert_source(slot, &mut pieces);
             }
@@ -243,12 +253,14 @@ impl Clip {
         self.uncached_holders.resize(word_count, 0);
         self.indexed_phones.resize(word_count, 0);
         self.sources.resize(word_count * 64, Source::default());
-        self.withdrawn_pieces.resize(word_count * 64, OnceLock::new());
-        let source = Source::new(view.get_record(phones[slot].id, self.content), &phones[slot], self.content);
-        if source == self.sources[slot] {
+        let record = view.get_record(phones[slot].id, self.content);
+        let (source, retracted) = (Source::new(record, &phones[slot], self.content), get_retracted_pieces(record));
+        if source == self.sources[slot] && retracted == self.retracted_pieces.get(&slot).map(|pieces| &**pieces) {
             return false;
         }
         self.forget_counted_pieces(slot);
+        self.retracted_pieces.remove(&slot);
+        self.retracted_pieces.extend(retracted.map(|pieces| (slot, pieces.into())));
         self.layout = self.layout.or_else(|| view.get_layout(self.content));
         let previous = std::mem::replace(&mut self.sources[slot], source);
         if previous.prefix_length > 0 || bits::contains(&self.uncached_holders, slot) {
@@ -335,49 +347,53 @@ impl Clip {
         if self.sources[slot].encoded_piece_count > 0 {
             bits::insert(&mut self.uncached_holders, slot);
         }
+        self.insert_withdrawn_pieces(slot);
     }
 
     /// Replaces `pieces` with the cached and encoded pieces of `slot`. A piece that is both appears twice.
     pub fn list_held_pieces(&self, slot: PhoneSlot, pieces: &mut Vec<PieceIndex>) {
         let source = &self.sources[slot];
-        self.list_source_pieces(source, (source.prefix_length, source.encoded_piece_count), pieces);
+        self.list_source_pieces(slot, (source.prefix_length, source.encoded_piece_count), pieces);
     }
 
     fn list_source_pieces(
         &self,
-        source: &Source,
+        slot: PhoneSlot,
         (prefix_length, encoded_count): (u32, u32),
         pieces: &mut Vec<PieceIndex>,
     ) {
         pieces.clear();
         if let Some(layout) = self.layout.as_ref().filter(|_| prefix_length > 0) {
-            list_pieces(layout, source.role, prefix_length, pieces);
-            if !source.retracted.is_empty() || layout.placed_piece_count as usize > self.bus_piece_count {
+            list_pieces(layout, self.sources[slot].role, prefix_length, pieces);
+            let retracted = self.retracted_pieces.get(&slot).map_or(&[][..], |pieces| pieces);
+            if !retracted.is_empty() || layout.placed_piece_count as usize > self.bus_piece_count {
                 pieces.retain(|piece| {
-                    usize::from(*piece) < self.bus_piece_count && source.retracted.binary_search(piece).is_err()
+                    usize::from(*piece) < self.bus_piece_count && retracted.binary_search(piece).is_err()
                 });
             }
         }
         pieces.extend((0..self.bus_piece_count.min(encoded_count as usize)).map(|piece| piece as PieceIndex));
     }
 
-    fn get_withdrawn_pieces(&self, slot: PhoneSlot) -> &[PieceIndex] {
-        let source = &self.sources[slot];
+    fn insert_withdrawn_pieces(&mut self, slot: PhoneSlot) {
+        let source = self.sources[slot];
         if !source.has_withdrawal() {
-            return &[];
+            return;
         }
-        self.withdrawn_pieces[slot].get_or_init(|| {
-            let (mut withdrawn, mut kept) = (self.held_pieces.get_row(slot).to_vec(), Vec::new());
-            let encoded_count = if source.is_copy_withdrawn { 0 } else { source.encoded_piece_count };
-            self.list_source_pieces(source, (source.kept_length, encoded_count), &mut kept);
-            kept.iter().for_each(|&piece| bits::remove(&mut withdrawn, piece.into()));
-            bits::iterate(&withdrawn).map(|piece| piece as PieceIndex).collect()
-        })
+        let (mut withdrawn, mut kept) = (self.held_pieces.get_row(slot).to_vec(), Vec::new());
+        let encoded_count = if source.is_copy_withdrawn { 0 } else { source.encoded_piece_count };
+        self.list_source_pieces(slot, (source.kept_length, encoded_count), &mut kept);
+        kept.iter().for_each(|&piece| bits::remove(&mut withdrawn, piece.into()));
+        self.withdrawn_pieces.insert(slot, bits::iterate(&withdrawn).map(|piece| piece as PieceIndex).collect());
+    }
+
+    fn get_withdrawn_pieces(&self, slot: PhoneSlot) -> &[PieceIndex] {
+        self.withdrawn_pieces.get(&slot).map_or(&[], |pieces| pieces)
     }
 
     /// It must precede each change of the source or the held pieces of `slot`.
     fn forget_counted_pieces(&mut self, slot: PhoneSlot) {
-        let withdrawn = self.withdrawn_pieces[slot].take().unwrap_or_default();
+        let withdrawn = self.withdrawn_pieces.remove(&slot).unwrap_or_default();
         if self.counts.has_phone(slot) {
             self.counts.toggle_phone(slot, self.held_pieces.get_row(slot), &withdrawn);
         }
