@@ -226,6 +226,7 @@ impl CellSchedule {
     }
 
     /// Returns the most pressing obligation, after limiting each segment to the transmissions that it can still use.
+    /// No result of `count_usable` may exceed that of an earlier call.
     pub fn find_obligation(&mut self, count_usable: impl Fn(Part) -> usize) -> Option<Obligation> {
         if !self.overdue_steps.is_empty() {
             let (steps, mut flows) = (std::mem::take(&mut self.overdue_steps), FlowMaxima::default());
@@ -233,13 +234,19 @@ impl CellSchedule {
             let transmission_count = (MAX_PACE_LAG * rate * self.round_duration.as_secs_f64()).ceil() as usize;
             return Some(Obligation { transmission_count, targets: steps.into_iter().map(|step| (step, 0)).collect() });
         }
-        for demand in self.bus_demands.iter_mut().flatten().filter(|demand| !demand.is_deferred) {
-            let usable_count = count_usable(Part::from(&*demand)) as f64 * demand.delivery_ratio;
-            demand.bus_piece_count = demand.bus_piece_count.min(usable_count);
-        }
+        let limit_demands = |demands: &mut [Demand]| {
+            for demand in demands.iter_mut().filter(|demand| !demand.is_deferred) {
+                let usable_count = count_usable(Part::from(&*demand)) as f64 * demand.delivery_ratio;
+                demand.bus_piece_count = demand.bus_piece_count.min(usable_count);
+            }
+        };
         let find = |class: Class, demands: &[Demand]| find_bus_obligation(self.conditions[class as usize], demands);
-        let [by_deadline, by_due_time] = &self.bus_demands;
+        let [by_deadline, by_due_time] = &mut self.bus_demands;
+        limit_demands(by_deadline);
         let Some(obligation) = find(Class::Deadline, by_deadline) else {
+            // The demands only shrink during a round, so the deadlines keep their slack.
+            by_deadline.clear();
+            limit_demands(by_due_time);
             let obligation = find(Class::Playback, by_due_time)?;
             return Some(Obligation {
                 transmission_count: obligation.transmission_count.max(MIN_PLAYBACK_COUNT),
@@ -439,18 +446,17 @@ fn list_early_work(envelope: &Envelope, clock: &BusClock, by_due_time: &[Demand]
 }
 
 /// Lists the segments whose pieces cost the most airtime first.
-fn list_costly_work(cell: &Cell, demands: &[Demand]) -> impl Iterator<Item = OriginWork> {
-    let evaluate_demand = |demand: &Demand| {
-        let (request, part) = (&cell.requests[demand.request], Part::from(demand));
-        let piece_count = cell.count_exclusive_pieces(part);
+fn list_costly_work<'a>(cell: &Cell, demands: &'a [Demand]) -> impl Iterator<Item = OriginWork> {
+    let evaluate_demand = |demand: &'a Demand| {
+        let (request, piece_count) = (&cell.requests[demand.request], cell.count_exclusive_pieces(demand.into()));
         let value = demand.airtime_price / demand.delivery_ratio / (1.0 + cell.clips[request.clip].expected_overlap);
-        let work = OriginWork::new(demand, Class::Spare, piece_count, f64::INFINITY);
-        (piece_count >= MIN_GRANT_PIECES).then_some((value, work))
+        (piece_count >= MIN_GRANT_PIECES).then_some((value, demand, piece_count))
     };
     let demands = demands.iter().filter(|demand| demand.shortfall == 0.0 && demand.due_in_s > 2.0 * OUTCOME_TIME_S);
-    let mut works: Vec<_> = demands.filter_map(evaluate_demand).collect();
+    let mut works = Vec::with_capacity(demands.size_hint().1.unwrap_or(0));
+    works.extend(demands.filter_map(evaluate_demand));
     works.sort_by(|left, right| right.0.total_cmp(&left.0));
-    works.into_iter().map(|(_, work)| work)
+    works.into_iter().map(|(_, demand, piece_count)| OriginWork::new(demand, Class::Spare, piece_count, f64::INFINITY))
 }
 
 #[cfg(test)]
