@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use xorcast_proto::{CellId, Timestamp};
 
-use crate::schedule::find_busiest_phone;
+use crate::schedule::{compute_schedules, find_busiest_phone};
 use crate::{
     CellLoad, Conditions, Demand, Envelope, HEADROOM, OriginLedger, Scenario, ScenarioLoad, Work, compute_schedule,
 };
@@ -95,17 +95,19 @@ impl Envelope {
     }
 
     pub fn assess_demands(&self, state: CellState, demands: &[Demand]) -> Assessment {
-        let schedules = Scenario::ALL.map(|scenario| compute_schedule(self, state.conditions, scenario, demands));
+        let schedules = compute_schedules(self, state.conditions, demands);
         let [nominal, _, _, moves, _] = &schedules;
         let to_bytes = |piece_rate: f64| (piece_rate * self.piece_bytes) as u64;
+        let get_timing = |demand: &Demand| (demand.get_origin_time_s(), demand.fetch_delay_s > 0.0);
+        let timings = Vec::from_iter(demands.iter().map(get_timing));
         // The lowest constant rate that finishes every prefix of the schedule in time.
         let measure_rate = |schedule: &[Work], count_pieces: fn(&Work) -> f64| {
             // Delayed fetches have their own prefixes, so that another request's early deadline does not apply to them.
             let mut prefixes = [(0.0, 0.0_f64); 2];
-            for (work, demand) in schedule.iter().zip(demands) {
-                let (total_count, rate) = &mut prefixes[usize::from(demand.fetch_delay_s > 0.0)];
+            for (work, &(time_s, is_delayed)) in schedule.iter().zip(&timings) {
+                let (total_count, rate) = &mut prefixes[usize::from(is_delayed)];
                 *total_count += count_pieces(work);
-                *rate = rate.max(*total_count / demand.get_origin_time_s());
+                *rate = rate.max(*total_count / time_s);
             }
             prefixes[0].1 + prefixes[1].1
         };
