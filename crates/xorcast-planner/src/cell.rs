@@ -186,7 +186,7 @@ impl Cell {
     fn shift_silent_requests(&mut self, now: Timestamp) {
         let max_silence = self.get_max_silence();
         let silent = self.requests.iter().filter(|(_, request)| request.is_active());
-        let shifts = silent.map(|(slot, request)| (slot, now - (request.reports.reported_at + max_silence)));
+        let shifts = silent.map(|(slot, request)| (slot, now - (request.reports.get_silence_start() + max_silence)));
         let shifts: Vec<_> = shifts.filter(|(_, shift)| !shift.is_zero()).collect();
         shifts.into_iter().for_each(|(slot, shift)| self.set_silence_shift(slot, shift));
     }

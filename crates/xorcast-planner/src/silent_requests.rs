@@ -38,7 +38,7 @@ pub fn describe_silent_work(cell: &Cell, request: &Request) -> SilentWork {
     SilentWork {
         deficits: request.segments.iter().map(|segment| segment.reported_deficit).collect(),
         time_left: request.get_deadline(request.segments.len() - 1)
-            - (request.reports.reported_at + cell.get_max_silence()),
+            - (request.reports.get_silence_start() + cell.get_max_silence()),
         expires_at: request.reports.reported_at + MAX_BRIEF_SUSPENSION,
     }
 }

@@ -5,6 +5,8 @@ mod support;
 use std::time::Duration;
 
 use support::{MockCell, create_reference_parameters};
+use xorcast_admission::ReservationState;
+use xorcast_planner::PlannerOutput;
 use xorcast_proto::*;
 
 const PHONE_COUNT: u64 = 100;
@@ -123,5 +125,38 @@ fn withdrawn_pieces_serve_the_accepted_request_and_no_new_admission() {
         assert_eq!(cell.request_clip(PhoneId(1), ContentId(50)), !is_withdrawn);
         cell.run_for(20.0, 0.0);
         assert!(cell.open.is_empty() && cell.finished.iter().all(|download| download.is_served()));
+    }
+}
+
+/// Sends a report of the first request, and returns the `ack_interval` of its acknowledgment, if it gets one.
+fn send_report(cell: &mut MockCell, is_ack_optional: bool, interval_ms: Option<u16>) -> Option<Duration> {
+    let (download, mut outputs) = (&cell.open[0], Vec::new());
+    let pieces = Some(download.pieces.clone());
+    let progress = Progress { pieces, is_ack_optional, interval_ms, ..download.progress.clone() };
+    cell.planner.handle_message(cell.now, download.spec.id.phone, &PhoneMessage::Progress(progress), &mut outputs);
+    outputs.into_iter().find_map(|output| match output {
+        PlannerOutput::Send { message: CoordinatorMessage::ProgressAck { ack_interval, .. }, .. } => ack_interval,
+        _ => None,
+    })
+}
+
+#[test]
+fn optional_acknowledgment_is_sent_only_to_shorten_an_outdated_interval() {
+    let (mut busy_cell, mut quiet_cell) = (start_requests(40), start_requests(2));
+    assert_eq!(send_report(&mut busy_cell, false, None), Some(Duration::from_millis(1200)));
+    assert_eq!(send_report(&mut busy_cell, true, Some(1200)), None);
+    assert_eq!(send_report(&mut quiet_cell, true, Some(1200)), Some(Duration::ZERO));
+}
+
+#[test]
+fn request_is_silent_only_after_its_announced_interval_which_is_limited() {
+    for (interval_ms, expected_ms) in [(None, 1000), (Some(200), 1000), (Some(1200), 1700), (Some(u16::MAX), 2000)] {
+        let mut cell = start_requests(1);
+        send_report(&mut cell, false, interval_ms);
+        let mut is_active_after = |delay_ms| {
+            let reservations = cell.planner.list_reservations(cell.now + Duration::from_millis(delay_ms));
+            reservations[0].1.state == ReservationState::Active
+        };
+        assert_eq!([is_active_after(expected_ms), is_active_after(expected_ms + 1)], [true, false]);
     }
 }

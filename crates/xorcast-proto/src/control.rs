@@ -133,7 +133,7 @@ pub enum PhoneMessage {
         outcome: OrderOutcome,
     },
     /// To the planner, when the fetch of a grant ends. The phone holds the first `fetched_count` of its pieces.
-    /// A `Progress` for each affected request follows at once.
+    /// A `Progress` for each affected request follows at once, or has the result in [`Progress::fetch_result`].
     #[n(9)]
     FetchResult {
         #[n(0)]
@@ -289,7 +289,9 @@ pub enum CoordinatorMessage {
         #[n(2)]
         retry_after: Duration,
     },
-    /// Answers each `Progress`. With `is_piece_set_requested`, the next `Progress` includes `pieces`.
+    /// Answers a `Progress`. With `is_piece_set_requested`, the next `Progress` includes `pieces`.
+    /// With an `ack_interval` above 0, the phone may omit reports, and ask for an acknowledgment only that often.
+    /// That applies until the next `Announce` or epoch, and `is_piece_set_requested` until the next acknowledgment.
     #[n(8)]
     ProgressAck {
         #[n(0)]
@@ -298,6 +300,8 @@ pub enum CoordinatorMessage {
         serial: RequestSerial,
         #[n(2)]
         is_piece_set_requested: bool,
+        #[n(3)]
+        ack_interval: Option<Duration>,
     },
     #[n(9)]
     Order(#[n(0)] Order),
@@ -671,6 +675,15 @@ pub struct Progress {
     /// Senders take turns, so rounds can overlap. These appeared before `latest_round`, and may not have ended.
     #[n(6)]
     pub overlapping_rounds: Option<Vec<(RoundTag, u32)>>,
+    /// The next report follows within this many milliseconds. This field and the next ones need an `ack_interval`.
+    #[n(7)]
+    pub interval_ms: Option<u16>,
+    /// The planner answers only if it has something to change.
+    #[cbor(n(8), default, skip_if = "std::ops::Not::not")]
+    pub is_ack_optional: bool,
+    /// The fields of a `FetchResult` that precedes this report.
+    #[n(9)]
+    pub fetch_result: Option<Box<(GrantSerial, u32)>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
@@ -684,6 +697,10 @@ pub struct SegmentProgress {
 }
 
 impl Progress {
+    pub fn get_interval(&self) -> Option<Duration> {
+        self.interval_ms.map(|interval_ms| Duration::from_millis(interval_ms.into()))
+    }
+
     pub fn sum_deficits(&self) -> u32 {
         self.segments.iter().fold(0, |sum, segment| sum.saturating_add(segment.deficit))
     }

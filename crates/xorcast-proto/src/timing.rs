@@ -10,6 +10,12 @@ pub const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 pub const MAX_PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 /// The same interval while a segment that a player needs within 0.5 s is incomplete.
 pub const URGENT_PROGRESS_INTERVAL: Duration = Duration::from_millis(50);
+/// Limit on the interval that a report announces.
+pub const MAX_ANNOUNCED_INTERVAL: Duration = Duration::from_millis(1500);
+/// Limit on the interval at which a request asks for an acknowledgment.
+pub const MAX_ACK_INTERVAL: Duration = Duration::from_secs(3);
+/// A report has the phone's pieces if the last such report is this old, so that a lost piece can join an XOR again.
+pub const PIECE_SET_INTERVAL: Duration = Duration::from_secs(1);
 /// A phone that has waited this long for any reply of its planner tells the other replicas.
 pub const PLANNER_TIMEOUT: Duration = Duration::from_millis(500);
 /// A phone that has waited this long for any reply of any planner fetches from the origin with its acceptance.

@@ -284,8 +284,12 @@ impl OpenRequests {
         for (&id, request) in &mut self.pending_requests {
             if context.now >= request.acknowledge_at {
                 request.acknowledge_at = context.now + PROGRESS_INTERVAL;
-                let message =
-                    CoordinatorMessage::ProgressAck { epoch, serial: id.serial, is_piece_set_requested: false };
+                let message = CoordinatorMessage::ProgressAck {
+                    epoch,
+                    serial: id.serial,
+                    is_piece_set_requested: false,
+                    ack_interval: None,
+                };
                 context.send_message(id.phone, message);
             }
             if context.now + TICK_INTERVAL > request.requested_at + COMMIT_TIMEOUT {

@@ -34,6 +34,8 @@ pub(super) struct PlannerLink {
     announcement_times: Option<(Timestamp, Timestamp)>,
     pub planner_clock: PlannerClock,
     pub progress_pace: ProgressPace,
+    /// From the planner's last `ProgressAck`. While it is 0, the phone omits no report and no acknowledgment.
+    pub ack_interval: Duration,
     /// The measured round trip beyond the venue's. No reply is expected within it.
     pub extra_delay: Duration,
     silence: Option<Silence>,
@@ -105,8 +107,14 @@ impl PlannerLink {
 
 impl Phone {
     pub(super) fn expect_reply(&mut self, now: Timestamp) {
-        let started_at = now + self.link.extra_delay + self.fetcher.get_congestion_delay(now);
-        self.link.silence.get_or_insert(Silence { started_at, next_report_at: started_at + PLANNER_TIMEOUT });
+        self.expect_deferred_reply(now, Duration::ZERO);
+    }
+
+    /// The phone has not asked for `deferral`. That time counts toward its own fetches, but not against the planner.
+    pub(super) fn expect_deferred_reply(&mut self, now: Timestamp, deferral: Duration) {
+        let expected_at = now + self.link.extra_delay + self.fetcher.get_congestion_delay(now);
+        let silence = Silence { started_at: expected_at - deferral, next_report_at: expected_at + PLANNER_TIMEOUT };
+        self.link.silence.get_or_insert(silence);
     }
 
     /// Returns the radio's cell, or the ticket's cell without a radio link.
@@ -208,10 +216,11 @@ impl Phone {
             CoordinatorMessage::Refused { serial, reason, retry_after } => {
                 self.handle_refused(now, replica, serial, reason, retry_after, outputs);
             }
-            CoordinatorMessage::ProgressAck { epoch, serial, is_piece_set_requested } => {
+            CoordinatorMessage::ProgressAck { epoch, serial, is_piece_set_requested, ack_interval } => {
                 if Some(epoch) != self.link.epoch {
                     return;
                 }
+                self.link.ack_interval = ack_interval.unwrap_or(self.link.ack_interval);
                 self.handle_progress_ack(now, serial, is_piece_set_requested, outputs);
             }
             _ => return,
@@ -252,6 +261,7 @@ impl Phone {
             self.end_former_grants(now, outputs);
         }
         (self.link.epoch, self.link.progress_pace) = (Some(epoch), ProgressPace::Normal);
+        self.link.ack_interval = Duration::ZERO;
         self.send_status(replica, outputs);
         lease_requested_at.into_iter().for_each(|requested_at| self.renew_lease(replica, requested_at, outputs));
         self.repeat_suspension_notice(replica, outputs);
@@ -306,7 +316,9 @@ impl Phone {
 
     pub(super) fn report_unresponsive_planner(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {
         let Some(silence) = self.link.silence.as_mut().filter(|silence| silence.next_report_at <= now) else { return };
-        silence.next_report_at = now + PROGRESS_INTERVAL;
+        // This timer also starts the fallback.
+        let fallback_at = Some(silence.started_at + FALLBACK_TIMEOUT).filter(|&time| time > now);
+        silence.next_report_at = fallback_at.into_iter().fold(now + PROGRESS_INTERVAL, Ord::min);
         let message = PhoneMessage::PlannerUnresponsive { cell: self.get_cell(), epoch: self.link.epoch };
         for &replica in &self.link.connected_replicas {
             if Some(replica) != self.link.get_planner() {

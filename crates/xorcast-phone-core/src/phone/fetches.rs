@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use xorcast_proto::{
-    ContentId, FetchAuthorization, FetchQuery, FetchRejection, Grant, Hash, OriginResponse, PerSegment, PhoneMessage,
-    PieceIndex, PieceSet, Priority, ReplicaIndex, Signed, SymbolHash, Term, Timestamp,
+    ContentId, FetchAuthorization, FetchQuery, FetchRejection, Grant, Hash, OriginResponse, PerSegment, PieceIndex,
+    PieceSet, Priority, ReplicaIndex, Signed, SymbolHash, Term, Timestamp,
 };
 
 use super::Phone;
+use super::progress::GrantResult;
 use super::seeks::SEEK_RETRY_DELAY;
 use crate::download::Download;
 use crate::fetcher::{Fetch, Purpose};
@@ -140,9 +141,8 @@ impl Phone {
         self.end_fetches(now, ended, outputs);
     }
 
-    /// All results precede the progress reports, which no longer count those fetches as open.
     fn end_fetches(&mut self, now: Timestamp, fetches: impl IntoIterator<Item = Fetch>, outputs: &mut Vec<Output>) {
-        let mut planned_contents = Vec::new();
+        let mut results = Vec::new();
         for fetch in fetches {
             let download = self.downloads.iter_mut().find(|download| download.content == fetch.content);
             let mut failed_download = download.filter(|_| !fetch.list_remaining_pieces().is_empty());
@@ -152,17 +152,14 @@ impl Phone {
             match (fetch.purpose, fetch.get_grant(), failed_download) {
                 (Purpose::Planned(issuer), Some(grant), _) => {
                     let fetched_count = fetch.list_received_pieces().len() as u32;
-                    let message = PhoneMessage::FetchResult { grant: grant.serial, fetched_count };
-                    self.link.send_to_replica(issuer, message, outputs);
-                    planned_contents.push(fetch.content);
+                    results.push(GrantResult { issuer, content: fetch.content, grant: grant.serial, fetched_count });
                 }
                 (Purpose::Own, _, Some(download)) => download.is_fetch_delayed = true,
                 (Purpose::Seek, _, Some(Download { seek: Some(seek), .. })) => seek.retry_at = now + SEEK_RETRY_DELAY,
                 _ => {}
             }
         }
-        planned_contents.dedup();
-        planned_contents.into_iter().for_each(|content| self.report_progress(now, content, outputs));
+        self.report_grant_results(now, &results, outputs);
     }
 
     /// Returns whether the chunk is well-formed.

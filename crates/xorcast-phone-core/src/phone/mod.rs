@@ -17,6 +17,7 @@ mod progress_state;
 mod receive;
 mod remainders;
 mod repairs;
+mod report_filter;
 mod reports;
 mod requests;
 mod seeks;

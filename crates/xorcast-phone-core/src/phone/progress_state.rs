@@ -6,6 +6,7 @@ use xorcast_proto::Timestamp;
 use xorcast_proto::timing::PROGRESS_INTERVAL;
 
 use super::frame_counter::FrameCounter;
+use super::report_filter::ReportFilter;
 
 pub(super) struct ProgressState {
     pub frames: FrameCounter,
@@ -14,11 +15,14 @@ pub(super) struct ProgressState {
     pub next_report_at: Timestamp,
     /// The sum of the delays of the reports that a stall has made late, less the postponements of the deadline.
     pub stalled_time: Duration,
-    /// The time of the first periodic report since the last acknowledgement or `Resume`.
+    /// The time of the first periodic report that has asked for an acknowledgement since the last acknowledgement or `Resume`.
     pub(super) unacknowledged_since: Option<Timestamp>,
     pub(super) round_trip_probe: RoundTripProbe,
     pub(super) is_piece_set_requested: bool,
+    /// The last acknowledgment has requested the piece set. That applies to each report in a busy cell.
+    pub(super) is_supply_short: bool,
     pub(super) is_resume_due: bool,
+    pub(super) filter: ReportFilter,
 }
 
 impl ProgressState {
@@ -31,7 +35,9 @@ impl ProgressState {
             unacknowledged_since: None,
             round_trip_probe: RoundTripProbe::Unsent,
             is_piece_set_requested: false,
+            is_supply_short: false,
             is_resume_due: false,
+            filter: ReportFilter::default(),
         }
     }
 }

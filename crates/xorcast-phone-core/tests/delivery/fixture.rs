@@ -358,6 +358,8 @@ pub struct Fixture {
     pub log: OutputLog,
     /// Whether each `Progress` is acknowledged at once.
     pub is_planner_responsive: bool,
+    /// The field of each `ProgressAck`.
+    pub ack_interval: Option<Duration>,
     /// Whether jobs go to the log instead of running at once.
     pub are_jobs_deferred: bool,
 }
@@ -406,7 +408,7 @@ impl Fixture {
         };
         let (storage, log) = (Arc::new(TestStorage::default()), OutputLog::default());
         let (phone, now) = (Phone::new(config, storage.clone()), START_TIME);
-        Self { phone, storage, now, log, is_planner_responsive: true, are_jobs_deferred: false }
+        Self { phone, storage, now, log, is_planner_responsive: true, ack_interval: None, are_jobs_deferred: false }
     }
 
     pub fn apply_input<T>(&mut self, input: impl FnOnce(&mut Phone, Timestamp, &mut Vec<Output>) -> T) -> T {
@@ -416,7 +418,8 @@ impl Fixture {
             match output {
                 Output::SendToReplica { replica, message } => {
                     if let PhoneMessage::Progress(progress) = &message {
-                        acknowledged_serials.extend(self.is_planner_responsive.then_some(progress.serial));
+                        let is_acknowledged = self.is_planner_responsive && !progress.is_ack_optional;
+                        acknowledged_serials.extend(is_acknowledged.then_some(progress.serial));
                     }
                     self.log.messages.push((replica.0, message));
                 }
@@ -445,7 +448,12 @@ impl Fixture {
             let (epoch, is_piece_set_requested) = (self.phone.get_epoch().unwrap(), false);
             self.send_message(
                 epoch.replica.0,
-                CoordinatorMessage::ProgressAck { epoch, serial, is_piece_set_requested },
+                CoordinatorMessage::ProgressAck {
+                    epoch,
+                    serial,
+                    is_piece_set_requested,
+                    ack_interval: self.ack_interval,
+                },
             );
         }
         if !self.are_jobs_deferred {

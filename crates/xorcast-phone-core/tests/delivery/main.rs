@@ -1,5 +1,6 @@
 //! Drives one `Phone` in virtual time against scripted replicas, peers and origins.
 
+mod busy_cell;
 mod control;
 mod evictions;
 mod fetches;

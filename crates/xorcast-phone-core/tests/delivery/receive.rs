@@ -54,7 +54,10 @@ fn progress_counts_undecodable_frames_and_first_appearances_of_rounds() {
         }
     }
     let serial = RequestSerial(1);
-    fixture.send_message(0, CoordinatorMessage::ProgressAck { epoch: EPOCH, serial, is_piece_set_requested: true });
+    fixture.send_message(
+        0,
+        CoordinatorMessage::ProgressAck { epoch: EPOCH, serial, is_piece_set_requested: true, ack_interval: None },
+    );
     fixture.advance_time(timing::URGENT_PROGRESS_INTERVAL);
     let (latest_round, pieces) = (Some((RoundTag(0), 3)), Some(PieceSet::from_iter([0, 2])));
     let expected = Progress {
@@ -65,6 +68,7 @@ fn progress_counts_undecodable_frames_and_first_appearances_of_rounds() {
         latest_round,
         overlapping_rounds: Some(vec![(RoundTag(65_535), 6)]),
         pieces,
+        ..Progress::default()
     };
     assert_eq!(*fixture.get_last_progress(), expected);
     fixture.advance_time(PROGRESS_INTERVAL);

@@ -26,8 +26,12 @@ fn serve_deficit(
 ) -> u16 {
     let mut transmission_count = 0;
     for _ in 0..50 {
-        let ack =
-            CoordinatorMessage::ProgressAck { epoch: EPOCH, serial: RequestSerial(1), is_piece_set_requested: true };
+        let ack = CoordinatorMessage::ProgressAck {
+            epoch: EPOCH,
+            serial: RequestSerial(1),
+            is_piece_set_requested: true,
+            ack_interval: None,
+        };
         fixture.send_message(0, ack);
         fixture.advance_time(ROUND);
         if fixture.phone.count_open_requests() == 0 {

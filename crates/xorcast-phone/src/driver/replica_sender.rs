@@ -23,7 +23,9 @@ impl ReplicaSender {
         if message.tolerates_loss() && self.datagrams.send_message(message) {
             return true;
         }
-        self.liveness.lock().record_sent_message();
+        if !matches!(message, PhoneMessage::Progress(progress) if progress.is_ack_optional) {
+            self.liveness.lock().record_sent_message();
+        }
         self.stream.send(message)
     }
 

@@ -1,5 +1,6 @@
 //! The planner's state machine: admission and phone messages.
 
+mod acknowledgment;
 mod channels;
 mod reservations;
 mod timer;
@@ -36,8 +37,6 @@ pub const MAX_OPEN_REQUESTS: usize = 2048;
 const POSTPONEMENTS: [f64; 7] = [0.125, 0.25, 0.5, 1.0, 2.0, 3.0, 4.0];
 /// The postponements for a suspension, as shares of its part beyond the stall reserve.
 const SUSPENSION_SHARES: [f64; 4] = [0.25, 0.5, 0.75, 1.0];
-/// A phone reports its pieces at least this often, so that a lost piece can join an XOR again.
-const PIECE_SET_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 struct DepartedRequest {
@@ -431,16 +430,8 @@ impl Planner {
             PhoneMessage::Progress(ref progress) => {
                 let Some(slot) = self.cell.find_request(RequestId { phone, serial: progress.serial }) else { return };
                 self.handle_progress(now, slot, progress);
-                let request = &self.cell.requests[slot];
-                let is_piece_set_requested =
-                    request.segments.iter().any(|segment| segment.is_supply_short && segment.reported_deficit > 0)
-                        || now - request.reports.piece_set_reported_at > PIECE_SET_INTERVAL;
-                let message = CoordinatorMessage::ProgressAck {
-                    epoch: self.epoch,
-                    serial: progress.serial,
-                    is_piece_set_requested,
-                };
-                outputs.push(PlannerOutput::Send { phone, message });
+                let acknowledgment = self.build_progress_ack(now, slot, progress);
+                outputs.extend(acknowledgment.map(|message| PlannerOutput::Send { phone, message }));
             }
             PhoneMessage::OrderResult { round, outcome } => {
                 if let Some(duration) = self.clock.handle_result(now, phone, round, outcome) {

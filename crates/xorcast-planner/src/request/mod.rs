@@ -312,7 +312,7 @@ impl Request {
         progress: &Progress,
         extra_delay: Duration,
     ) {
-        let elapsed = self.reports.record_report(now);
+        let elapsed = self.reports.record_report(now, progress.get_interval());
         for (segment, report) in self.segments.iter_mut().zip(&progress.segments) {
             if report.deficit < segment.reported_deficit {
                 self.advanced_at = now;

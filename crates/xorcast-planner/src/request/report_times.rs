@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use xorcast_proto::Timestamp;
-use xorcast_proto::timing::{MAX_PROGRESS_INTERVAL, MIN_SUSPENSION, PROGRESS_INTERVAL};
+use xorcast_proto::timing::{MAX_ANNOUNCED_INTERVAL, MAX_PROGRESS_INTERVAL, MIN_SUSPENSION, PROGRESS_INTERVAL};
 
 #[derive(Clone, Copy, Debug)]
 pub struct ReportTimes {
@@ -11,7 +11,7 @@ pub struct ReportTimes {
     /// When orders first reach the bus after the acceptance has reached the phone.
     pub listens_at: Timestamp,
     pub piece_set_reported_at: Timestamp,
-    /// The time between the last two reports, clamped to the range of the periodic ones.
+    /// The interval that the last report has announced, or else the time between the last two. It is clamped.
     interval: Duration,
 }
 
@@ -21,14 +21,21 @@ impl ReportTimes {
     }
 
     /// Returns the time since the previous report.
-    pub fn record_report(&mut self, now: Timestamp) -> Duration {
+    pub fn record_report(&mut self, now: Timestamp, announced_interval: Option<Duration>) -> Duration {
         let elapsed = now - std::mem::replace(&mut self.reported_at, now);
-        self.interval = elapsed.clamp(PROGRESS_INTERVAL, MAX_PROGRESS_INTERVAL);
+        self.interval = announced_interval
+            .unwrap_or(elapsed.min(MAX_PROGRESS_INTERVAL))
+            .clamp(PROGRESS_INTERVAL, MAX_ANNOUNCED_INTERVAL);
         elapsed
     }
 
+    /// Returns the time from which the phone must report within [`MAX_PROGRESS_INTERVAL`].
+    pub fn get_silence_start(&self) -> Timestamp {
+        self.reported_at + self.interval.saturating_sub(MAX_PROGRESS_INTERVAL)
+    }
+
     pub fn is_listening(&self, now: Timestamp) -> bool {
-        self.listens_at <= now && now - self.reported_at <= MIN_SUSPENSION
+        self.listens_at <= now && now - self.get_silence_start() <= MIN_SUSPENSION
     }
 
     /// Returns whether the next report should have arrived by `time`, with half a [`PROGRESS_INTERVAL`] for jitter.

@@ -92,8 +92,8 @@ pub struct Download {
     /// The earliest start of playback without a stall, after the request.
     pub startup_s: f64,
     map: PieceMap,
-    pieces: PieceSet,
-    progress: Progress,
+    pub pieces: PieceSet,
+    pub progress: Progress,
     is_piece_set_requested: bool,
     report_at: Timestamp,
 }
