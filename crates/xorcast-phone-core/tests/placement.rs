@@ -915,3 +915,39 @@ fn version_that_the_phone_has_expired_is_stored_again_if_it_is_still_assigned() 
     assert_eq!(model.stored, model.assigned);
     assert_eq!(model.announced_retired, []);
 }
+
+/// journal/peak-load.md
+#[test]
+fn resumed_phone_withdraws_nothing_for_an_old_poll_and_answers_a_new_one() {
+    let mut model = Model::create_full(&[(0, 20), (2, 60)]);
+    model.set_radio_link(true);
+    (model.assigned, model.revision, model.is_live) = (build_lengths(&[(0, 20), (2, 30), (3, 30)]), 2, true);
+    let (planner, content, quota_bytes) = (ReplicaIndex(1), ContentId(3), model.config.quota_bytes);
+    let mut assignment = Box::new(model.build_assignment(0));
+    assignment.omit_old_entries();
+    model.placement.set_connected_planner(Some(planner));
+    model.requests.clear();
+    model.placement.handle_resumption(model.now);
+    let poll = CoordinatorMessage::Fill(FillCommand::Poll(content));
+    for message in [CoordinatorMessage::AssignmentChanged { assignment, quota_bytes, is_poll: true }, poll.clone()] {
+        model.placement.handle_message(model.now, planner, message);
+        model.poll_phone();
+    }
+    for _ in 0..40 {
+        model.now += Duration::from_secs(1);
+        model.poll_phone();
+        assert!(model.placement.next_timeout() > Some(model.now));
+    }
+    let demand = PhoneMessage::Fill(FillReport::Demand { contents: vec![content], wrong_senders: Vec::new() });
+    assert_eq!(std::mem::take(&mut model.requests), [(planner, demand)]);
+
+    let mut outputs = Vec::new();
+    model.placement.handle_message(model.now, planner, poll);
+    model.placement.poll_outputs(model.now, &mut outputs);
+    let get_message = |output| if let PlacementOutput::Send { message, .. } = output { Some(message) } else { None };
+    let messages = Vec::from_iter(outputs.into_iter().filter_map(get_message));
+    assert!(
+        matches!(messages[..], [PhoneMessage::Fill(FillReport::Missing { .. }), PhoneMessage::WithdrawPieces { .. }]),
+        "{messages:?}"
+    );
+}

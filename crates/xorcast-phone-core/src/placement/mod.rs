@@ -365,7 +365,8 @@ impl Placement {
         } else {
             self.exchange.next_timeout()
         };
-        let RadioFill { repeat_demand_at, grace_period_ends_at, planner_timeout_at, .. } = self.radio;
+        let RadioFill { repeat_demand_at, resumption_ends_at, grace_period_ends_at, planner_timeout_at, .. } =
+            self.radio;
         let poll_at = self.get_query_time();
         let withdrawal_timeout =
             self.withdrawal_exchange.next_timeout().filter(|_| !self.withdrawal_exchange.is_idle());
@@ -374,7 +375,7 @@ impl Placement {
             poll_at,
             withdrawal_timeout,
             self.retire_at,
-            repeat_demand_at,
+            resumption_ends_at.or(repeat_demand_at),
             grace_period_ends_at,
             planner_timeout_at,
         ]

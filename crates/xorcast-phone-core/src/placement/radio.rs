@@ -33,6 +33,9 @@ const OUTAGE_GRACE_PERIOD: Duration = Duration::from_secs(10);
 const OUTAGE_DEMAND_INTERVAL: Duration = Duration::from_secs(1);
 /// A phone with missing pieces that reaches only standbys uses the origin after this long. A takeover takes less.
 const PLANNER_GRACE_PERIOD: Duration = FALLBACK_TIMEOUT.saturating_mul(2);
+/// For this long after a suspension, the phone ignores polls and sends no demand. The polls that have waited for it can
+/// be from before a burst, and it can need a new connection and a new assignment.
+const RESUMPTION_DELAY: Duration = Duration::from_secs(1).saturating_add(super::MAX_ENROLMENT_DELAY);
 
 /// Returns a temporary buffer for the given number of bytes, as [`crate::Storage::create_buffer`] does.
 pub type BufferFactory = Box<dyn Fn(u64) -> io::Result<Arc<dyn Buffer>> + Send>;
@@ -71,6 +74,10 @@ pub(super) struct RadioFill {
     pub repeat_demand_at: Option<Timestamp>,
     /// Demands since the last poll or change.
     repeat_count: u32,
+    /// The end of the current [`RESUMPTION_DELAY`].
+    pub resumption_ends_at: Option<Timestamp>,
+    /// No poll has arrived since the last suspension. Most apps resume in a burst, so the demands are then rare at once.
+    is_unpolled_since_resumption: bool,
     outputs: Vec<PlacementOutput>,
 }
 
@@ -106,6 +113,14 @@ impl Placement {
             RadioEvent::Frame { sender, frame } if self.is_collecting() => self.receive_frame(sender, frame),
             _ => false,
         }
+    }
+
+    /// Call it when the app runs again after a suspension, before passing the messages that have arrived meanwhile.
+    pub fn handle_resumption(&mut self, now: Timestamp) {
+        let radio = &mut self.radio;
+        (radio.resumption_ends_at, radio.is_unpolled_since_resumption) = (Some(now + RESUMPTION_DELAY), true);
+        // The planner forgets the demand of a phone that has missed a poll.
+        radio.has_demand_changed = true;
     }
 
     /// While this is `false`, the phone ignores all frames.
@@ -172,6 +187,11 @@ impl Placement {
             }
             return;
         };
+        // An answer would withdraw pieces for a broadcast that may not follow.
+        if self.radio.resumption_ends_at.is_some_and(|time| now < time) {
+            return;
+        }
+        self.radio.is_unpolled_since_resumption = false;
         let pieces = self.open_collection(content).map(Collection::list_missing_pieces).unwrap_or_default();
         let radio = &mut self.radio;
         (radio.repeat_demand_at, radio.repeat_count) = (radio.repeat_demand_at.map(|_| now + FILL_DEMAND_INTERVAL), 0);
@@ -271,7 +291,10 @@ impl Placement {
         }
         self.is_space_needed |= self.radio.collections.iter().any(Collection::is_complete);
         outputs.append(&mut self.radio.outputs);
-        if self.radio.has_demand_changed || self.radio.repeat_demand_at.is_some_and(|time| time <= now) {
+        self.radio.resumption_ends_at.take_if(|time| *time <= now);
+        let is_demand_due =
+            self.radio.has_demand_changed || self.radio.repeat_demand_at.is_some_and(|time| time <= now);
+        if is_demand_due && self.radio.resumption_ends_at.is_none() {
             self.send_demand(now, is_active && self.radio.has_link, outputs);
         }
         if !self.is_downloading
@@ -289,13 +312,14 @@ impl Placement {
         let radio = &mut self.radio;
         let contents: Vec<_> = self.plan.list_contents().take_while(|_| is_active).collect();
         let has_changed = std::mem::take(&mut radio.has_demand_changed);
-        radio.repeat_count = if has_changed { 0 } else { (radio.repeat_count + 1).min(MAX_DOUBLING_COUNT) };
+        let repeat_count = if has_changed { 0 } else { (radio.repeat_count + 1).min(MAX_DOUBLING_COUNT) };
+        radio.repeat_count = if radio.is_unpolled_since_resumption { MAX_DOUBLING_COUNT } else { repeat_count };
         let repeat_at = (!contents.is_empty()).then_some(now + FILL_DEMAND_INTERVAL * (1 << radio.repeat_count));
         if std::mem::replace(&mut radio.repeat_demand_at, repeat_at).or(repeat_at).is_some() {
             let wrong_senders = radio.excluded_senders.clone();
             let message = PhoneMessage::Fill(FillReport::Demand { contents, wrong_senders });
-            // A standby keeps no demand. It gets a changed one only because a move can precede the new cell's `Announce`.
-            let planner = radio.planner.filter(|_| !has_changed);
+            // A standby keeps no demand. After a move, the planner is unknown until the new cell's `Announce`.
+            let planner = radio.planner;
             let replicas = self.exchange.list_connected_replicas().iter();
             let replicas = replicas.filter(|&&replica| planner.is_none_or(|planner| planner == replica));
             outputs.extend(replicas.map(|&replica| PlacementOutput::Send { replica, message: message.clone() }));

@@ -82,6 +82,8 @@ impl PlacementState {
 impl Driver {
     /// Passes an input to the placement state machine, and dispatches its outputs.
     pub fn update_placement(&self, input: impl FnOnce(&mut Placement, Timestamp)) {
+        // After a suspension, a message can be read before the detector's timer fires.
+        self.detect_suspension();
         self.update_placement_state(|state, now| input(&mut state.machine, now));
     }
 

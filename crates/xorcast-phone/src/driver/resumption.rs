@@ -93,6 +93,7 @@ impl Driver {
 
     fn handle_resumption(&self) {
         self.gateway.probe_listener();
+        self.update_placement(|placement, now| placement.handle_resumption(now));
         self.resumptions.send_replace(());
     }
 

@@ -43,6 +43,7 @@ impl PhoneNode {
         runtime: &mut Runtime,
     ) {
         let Some(InputBacklog(inputs)) = self.pause_backlog.take() else { return };
+        self.placement.machine.handle_resumption(now);
         // In a real process, the expired timers race with the readable sockets.
         if self.rng.bool() {
             self.handle_timeouts(now, runtime);
