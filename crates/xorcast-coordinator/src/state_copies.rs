@@ -44,7 +44,7 @@ impl StateCopies {
         let index = 1 - self.active_index.load(Ordering::SeqCst);
         let mut state = self.copies[index].write();
         match std::mem::replace(&mut *backlog, commands) {
-            Some(commands) => commands.iter().for_each(|command| drop(state.apply(command))),
+            Some(commands) => state.catch_up(&commands, &self.read_state()),
             None => *state = self.read_state().clone(),
         }
         let result = update(&mut state);

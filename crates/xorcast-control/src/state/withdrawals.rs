@@ -62,6 +62,21 @@ impl VenueState {
         })
     }
 
+    /// Applies `commands`, which lead from this state to `target`. The records and the withdrawals that they change then
+    /// share the memory of `target`.
+    pub fn catch_up(&mut self, commands: &[crate::Command], target: &Self) {
+        let placement_revision = self.placement_revision;
+        commands.iter().for_each(|command| drop(self.apply(command)));
+        for phone in target.list_changed_phones(placement_revision).into_iter().flatten() {
+            if let (Some(entry), Some(shared)) =
+                (self.phones.entries.get_mut(&phone), target.phones.entries.get(&phone))
+            {
+                entry.prefix_lengths = shared.prefix_lengths.clone();
+                entry.kept_lengths = shared.kept_lengths.clone();
+            }
+        }
+    }
+
     /// See [`crate::Command::WithdrawPieces`].
     pub(super) fn withdraw_pieces(&mut self, phone: PhoneId, lengths: &[(ContentId, u32)]) -> Result<(), CommandError> {
         let entry = self.phones.entries.get(&phone).ok_or(CommandError::NotEnrolled(phone))?;

@@ -52,8 +52,11 @@ struct Trailer {
 }
 
 impl SnapshotData {
+    /// Reuses the memory of `state`.
     pub fn encode(self) -> Bytes {
-        let mut bytes = encode_message(&(self.applied_serials, self.state, self.format_version));
+        let mut bytes = Vec::from(self.state);
+        bytes.splice(..0, encode_message(&(self.applied_serials, bytes.len())));
+        bytes.extend_from_slice(&encode_message(&self.format_version));
         bytes.extend_from_slice(&encode_record(&Trailer {
             history: self.history,
             generation: self.generation,
