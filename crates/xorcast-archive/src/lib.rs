@@ -21,6 +21,6 @@ pub use generation::Generation;
 pub use log_position::LogPosition;
 pub use protocol::{
     ArchiveRequest, ArchiveStatus, ArchivedLog, LogUpdate, PULL_HOLD_TIME, PullRequest, STALL_TIMEOUT, Transport,
-    decode_record, encode_record, fetch_log, fetch_status, raise_timeline,
+    decode_record, encode_record, encode_update, fetch_log, fetch_status, raise_timeline,
 };
 pub use storage::{ArchiveStorage, Change};

@@ -97,6 +97,12 @@ impl Application for SharedVenue {
         state.count_open_requests() > state.count_enrolled_phones() / PHONES_PER_REQUEST_OF_BURST
     }
 
+    /// Nothing announces a halftime, and the transfers to twelve archives take a minute.
+    fn expects_peak(&self) -> bool {
+        let is_live = self.read_state().get_phase() == xorcast_control::Phase::Live;
+        is_live || self.is_busy()
+    }
+
     fn apply_commands(&self, commands: &[Command]) -> Vec<Response> {
         if let Some(old_state) = self.legacy_state.lock().take() {
             self.replace_state(old_state.into());

@@ -10,6 +10,7 @@
 mod appender;
 mod backlog;
 mod commit_delay;
+mod compaction;
 mod confirmation;
 mod confirmation_waits;
 mod election;
@@ -25,6 +26,7 @@ mod recovery_plan;
 mod replay;
 mod runtime;
 mod server;
+mod shared_snapshot;
 #[cfg(test)]
 mod simulation;
 mod storage;

@@ -4,21 +4,20 @@
 //! that entry's then contains the entry, which does not hold for an entry that was committed through a later one.
 
 use std::io;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{RaftLogReader, RaftMetrics, ReadPolicy};
 use tokio::time::{Instant, sleep_until, timeout_at};
-use xorcast_archive::{ArchiveStatus, LogUpdate, PULL_HOLD_TIME, PullRequest, decode_record, encode_record};
+use xorcast_archive::{ArchiveStatus, LogUpdate, PULL_HOLD_TIME, PullRequest, decode_record, encode_update};
 use xorcast_proto::wire::encode_message;
 
 use crate::lineage::Witness;
 use crate::node::RaftNode;
 use crate::obstacle::Obstacle;
 use crate::runtime::run_blocking;
-use crate::storage::{BUSY_LOG_FACTOR, Mutation, Raft, read_snapshot_bytes};
+use crate::storage::{Mutation, Raft};
 use crate::types::{Application, LogId, TypeConfig, to_log_id, to_position};
 
 /// Limits the rate of an archive's syncs.
@@ -29,8 +28,6 @@ const ARCHIVES_PER_GROUP: usize = 4;
 /// A pull that would get only routine commands lasts this long. It leaves time for the confirmation of a placement report
 /// while a replica is down.
 const ROUTINE_PULL_DURATION: Duration = Duration::from_millis(200);
-/// The rate at which all archives together may compact their logs.
-const COMPACTION_BYTES_PER_SECOND: f64 = 50e6;
 
 /// Returns the last applied entry, if this replica leads and has appended that entry itself.
 pub(crate) fn find_commit_point(metrics: &RaftMetrics<TypeConfig>) -> Option<LogId> {
@@ -39,7 +36,8 @@ pub(crate) fn find_commit_point(metrics: &RaftMetrics<TypeConfig>) -> Option<Log
 
 impl<A: Application> RaftNode<A> {
     /// Answers an archive's encoded request, after at most [`PULL_HOLD_TIME`] unless there is something to send.
-    pub async fn answer_pull(&self, request: Bytes) -> io::Result<Bytes> {
+    /// The response is the concatenation of the result.
+    pub async fn answer_pull(&self, request: Bytes) -> io::Result<Vec<Bytes>> {
         let (received_at, PullRequest { origin_index, status }) = (Instant::now(), decode_record(&request)?);
         let deadline = received_at + PULL_HOLD_TIME;
         let raft = timeout_at(deadline, self.wait_for_update(origin_index.into(), &status)).await.ok().transpose()?;
@@ -53,7 +51,7 @@ impl<A: Application> RaftNode<A> {
             Some(raft) => self.build_update(raft, &status).await?,
             None => None,
         };
-        run_blocking(move || encode_record(&update)).await
+        run_blocking(move || encode_update(update)).await
     }
 
     /// Records or rejects the archive's position. Returns `Some` once the archive lacks committed entries.
@@ -92,21 +90,6 @@ impl<A: Application> RaftNode<A> {
         }
     }
 
-    /// Returns whether the archive gets a snapshot that only shortens its log. The archives take turns.
-    fn claim_compaction(&self, status: &ArchiveStatus) -> bool {
-        let (mut next_compaction_at, now) = (self.next_compaction_at.lock(), Instant::now());
-        let is_outdated = status.snapshot_index < *self.min_archived_snapshot_index.lock();
-        let factor = if self.is_busy.load(Ordering::Relaxed) { BUSY_LOG_FACTOR as u64 } else { 1 };
-        let is_due = ArchiveStatus { entry_bytes: status.entry_bytes / factor, ..status.clone() }.is_compaction_due();
-        let is_claimed = (is_outdated || is_due) && now >= *next_compaction_at;
-        if is_claimed {
-            // The later snapshot is at most about as large as the log that it replaces.
-            let byte_count = status.snapshot_bytes + status.entry_bytes;
-            *next_compaction_at = now + Duration::from_secs_f64(byte_count as f64 / COMPACTION_BYTES_PER_SECOND);
-        }
-        is_claimed
-    }
-
     /// Returns `None` if the leadership or the snapshot has changed meanwhile.
     async fn build_update(&self, raft: &Raft<A>, status: &ArchiveStatus) -> io::Result<Option<LogUpdate>> {
         let (generation, metrics) = (self.get_generation(), raft.metrics().borrow_watched().clone());
@@ -115,15 +98,20 @@ impl<A: Application> RaftNode<A> {
         let mut first_index = position.map_or(0, |position| position.index + 1);
         let has_gap = metrics.purged.is_some_and(|purged| purged.index >= first_index);
         let has_later_snapshot = metrics.snapshot.map(|log_id| log_id.index) > position.and(status.snapshot_index);
-        let sends_snapshot = has_gap || has_later_snapshot && (position.is_none() || self.claim_compaction(status));
+        let sends_snapshot = if has_gap || !has_later_snapshot || position.is_none() {
+            has_gap || has_later_snapshot
+        } else {
+            self.compactions.lock().claim_transfer(status)
+        };
         // Raft's own read would stop the application of entries for its duration.
-        let files = self.files.clone();
+        let (files, shared) = (self.files.clone(), self.shared_snapshot.clone());
+        let min_index = metrics.snapshot.map(|log_id| log_id.index);
         let snapshot = match sends_snapshot {
-            true => run_blocking(move || read_snapshot_bytes(&*files)).await?.unwrap_or_default(),
+            true => run_blocking(move || shared.load_snapshot(&*files, min_index)).await?.unwrap_or_default(),
             false => None,
         };
         let snapshot_index = snapshot.as_ref().map(|&(index, _)| index);
-        if sends_snapshot && snapshot_index < metrics.snapshot.map(|log_id| log_id.index) {
+        if sends_snapshot && snapshot_index < min_index {
             // Raft's read replaces a file that is missing, outdated or damaged.
             return raft.get_snapshot().await.map(|_| None).map_err(io::Error::other);
         }

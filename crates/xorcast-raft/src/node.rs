@@ -16,20 +16,20 @@ use xorcast_proto::ReplicaIndex;
 
 use crate::appender::Appender;
 use crate::commit_delay::CommitDelay;
+use crate::compaction::CompactionSchedule;
 use crate::election::{CAMPAIGN_JITTER, HEARTBEAT_INTERVAL, LEADER_LEASE, are_heartbeats_enabled};
 use crate::metrics::wait_for_metrics;
 use crate::network::{PeerTransport, RaftNetwork};
 use crate::obstacle::Obstacle;
 use crate::proposer::ProposalQueue;
+use crate::shared_snapshot::SharedSnapshot;
 use crate::storage::{
-    ClusterIdentity, Directory, FileStore, LogStore, Raft, RestoreFiles, StateMachine, check_interrupted_restore,
-    list_abandoned_states,
+    ClusterIdentity, Directory, FileStore, LogStore, MAX_SNAPSHOT_INTERVAL_ENTRIES, Raft, RestoreFiles, StateMachine,
+    check_interrupted_restore, list_abandoned_states,
 };
 use crate::term_history::TermHistory;
 use crate::types::{Application, LogId, Vote};
 
-/// The simulation compacts after few entries, so that its short runs transfer snapshots.
-const SNAPSHOT_ENTRY_COUNT: u64 = if cfg!(test) { 40 } else { 100_000 };
 /// A follower or an archive that is seconds behind needs no snapshot.
 const RETAINED_ENTRY_COUNT: u64 = if cfg!(test) { 10 } else { 10_000 };
 const LEADER_TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -67,15 +67,11 @@ pub struct RaftNode<A: Application> {
     pub(crate) is_poll_due: AtomicBool,
     /// See [`StateMachine::urgent_index`].
     pub(crate) urgent_index: watch::Sender<u64>,
-    /// See [`StateMachine::is_busy`].
-    pub(crate) is_busy: Arc<AtomicBool>,
     /// Changes with the last entry that this replica has committed as the leader. Raft's metrics change with every
     /// message on every replica, which would wake each archive's pull.
     pub(crate) commit_point: watch::Sender<Option<LogId>>,
-    /// When the next archive may get a snapshot that it does not need.
-    pub(crate) next_compaction_at: Mutex<tokio::time::Instant>,
-    /// An archive with an earlier snapshot gets a later one, however short its log is.
-    pub(crate) min_archived_snapshot_index: Mutex<Option<u64>>,
+    pub(crate) compactions: Arc<Mutex<CompactionSchedule>>,
+    pub(crate) shared_snapshot: Arc<SharedSnapshot>,
     /// Notified when the replica must restart within its process.
     pub restart_signal: Notify,
     /// The subdirectories with abandoned state at the start.
@@ -129,10 +125,9 @@ impl<A: Application> RaftNode<A> {
             obstacles: Mutex::default(),
             is_poll_due: AtomicBool::default(),
             urgent_index: watch::Sender::default(),
-            is_busy: Arc::default(),
             commit_point: watch::Sender::default(),
-            min_archived_snapshot_index: Mutex::new(None),
-            next_compaction_at: Mutex::new(tokio::time::Instant::now()),
+            compactions: Arc::default(),
+            shared_snapshot: Arc::default(),
             restart_signal: Notify::new(),
             abandoned_paths: Vec::new(),
             config_revision: 0,
@@ -146,7 +141,7 @@ impl<A: Application> RaftNode<A> {
             return self.request_restart().await;
         }
         let (response_slot, snapshot_due) = (machine.response_slot.clone(), machine.snapshot_due.clone());
-        (machine.urgent_index, machine.is_busy) = (self.urgent_index.clone(), self.is_busy.clone());
+        (machine.urgent_index, machine.compactions) = (self.urgent_index.clone(), self.compactions.clone());
         let node_id = self.get_own_index() as u64;
         let raft = Raft::new(node_id, build_config(), self.network.clone(), self.log_store.clone(), machine);
         _ = self.raft.set(raft.await.map_err(io::Error::other)?);
@@ -177,7 +172,7 @@ impl<A: Application> RaftNode<A> {
             _ = raft.trigger().purge_log(log_id.index).await;
         }
         _ = raft.trigger().snapshot().await;
-        *self.min_archived_snapshot_index.lock() = metrics.last_applied.map(|log_id| log_id.index);
+        self.compactions.lock().min_snapshot_index = metrics.last_applied.map(|log_id| log_id.index);
     }
 
     /// Returns the duration of the log's write in progress, or zero.
@@ -339,7 +334,7 @@ fn build_config() -> Arc<Config> {
         enable_pre_vote: Some(true),
         backoff: Some("50ms 100ms ...100ms".to_owned()),
         install_snapshot_timeout: 300_000,
-        snapshot_policy: SnapshotPolicy::LogsSinceLast(SNAPSHOT_ENTRY_COUNT),
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(MAX_SNAPSHOT_INTERVAL_ENTRIES),
         max_in_snapshot_log_to_keep: RETAINED_ENTRY_COUNT,
         max_payload_entries: 4096,
         // `recovery` decides when a replica campaigns, and makes a shortened log safe.

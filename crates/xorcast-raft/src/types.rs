@@ -85,9 +85,15 @@ pub trait Application: Send + Sync + 'static {
         false
     }
 
-    /// Returns whether snapshots and their transfers to the archives should wait. They do so for a bounded number of bytes.
+    /// Returns whether snapshots should wait. They do so for a bounded number of bytes and entries.
     fn is_busy(&self) -> bool {
         false
+    }
+
+    /// Returns whether the application is busy, or can become so at any moment. Archives that have the log then get no
+    /// snapshot, for a bounded number of bytes.
+    fn expects_peak(&self) -> bool {
+        self.is_busy()
     }
 
     /// Returns one response for each command.

@@ -1,10 +1,12 @@
 //! The handlers through which origins archive the log, and return the revocations that a restore has discarded.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::io::ErrorKind;
 use std::time::Duration;
 
 use axum::Json;
+use axum::body::Body;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use bytes::Bytes;
@@ -23,14 +25,18 @@ use crate::restore::{admit_pull, list_lost_erasures};
 const ORIGIN_TIMEOUT: Duration = Duration::from_secs(2);
 const TOKEN_LIFETIME: Duration = Duration::from_secs(60);
 
-pub async fn answer_pull(State(context): ContextState, headers: HeaderMap, request: Bytes) -> Result<Bytes, HttpError> {
+pub async fn answer_pull(State(context): ContextState, headers: HeaderMap, request: Bytes) -> Result<Body, HttpError> {
     let address = headers.get(ORIGIN_ADDRESS_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
     if !admit_pull(&context, &decode_record(&request).map_err(HttpError::for_invalid_input)?, address) {
         return Err(HttpError::for_unavailable_service("the leader has yet to read the archive of this origin"));
     }
-    context.raft.answer_pull(request).await.map_err(|error| match error.kind() {
+    let parts = context.raft.answer_pull(request).await.map_err(|error| match error.kind() {
         ErrorKind::InvalidData => HttpError::for_invalid_input(error),
         _ => HttpError::for_unavailable_service(error),
+    })?;
+    Ok(match <[Bytes; 1]>::try_from(parts) {
+        Ok([bytes]) => bytes.into(),
+        Err(parts) => Body::from_stream(futures_util::stream::iter(parts.into_iter().map(Ok::<_, Infallible>))),
     })
 }
 

@@ -84,7 +84,7 @@ impl Endpoint {
                             response = process.node.answer_request(ReplicaIndex(source as u8), request) => response,
                             never = self.report_progress(target, progress) => match never {},
                         },
-                        Server::Origin(_) => process.node.answer_pull(request).await,
+                        Server::Origin(_) => process.node.answer_pull(request).await.map(|parts| parts.concat().into()),
                     }
                 };
                 process.lifetime.run_future(response).await

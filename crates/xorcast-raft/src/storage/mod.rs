@@ -38,7 +38,7 @@ pub use restore_files::{
     RestoreFiles, RestoreMarker, check_interrupted_restore, is_directory_unused, write_pending_backup,
 };
 pub use snapshot_file::{SnapshotData, decode_snapshot, encode_snapshot, read_snapshot_bytes};
-pub use state_machine::{BUSY_LOG_FACTOR, Raft, ResponseSlot, StateMachine};
+pub use state_machine::{MAX_SNAPSHOT_INTERVAL_ENTRIES, Raft, ResponseSlot, StateMachine};
 #[cfg(test)]
 pub use {database::LogContent, log_store::MutationReceiver, progress_file::Progress};
 

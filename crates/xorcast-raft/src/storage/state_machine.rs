@@ -4,7 +4,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use futures_util::{Stream, TryStreamExt};
@@ -18,6 +17,7 @@ use super::directory::FileStore;
 use super::format::FORMAT_VERSION;
 use super::log_store::LogStore;
 use super::snapshot_file::{AppliedSerials, SnapshotData, SnapshotFile};
+use crate::compaction::CompactionSchedule;
 use crate::runtime::run_blocking;
 use crate::term_history::TermHistory;
 use crate::types::{Application, Batch, Entry, LogId, Snapshot, SnapshotMeta, StateEncoder, TypeConfig};
@@ -27,9 +27,13 @@ pub type Raft<A> = openraft::Raft<TypeConfig, StateMachine<A>>;
 /// A snapshot is due after this many bytes of commands, or as many as the last snapshot has. That bounds the log's memory
 /// and the replay after a restart, and snapshots write no more than the log does.
 const MIN_SNAPSHOT_INTERVAL_BYTES: usize = 24 << 20;
+/// The same in entries. The simulation compacts after few, so that its short runs transfer snapshots.
+const SNAPSHOT_INTERVAL_ENTRIES: usize = if cfg!(test) { 40 } else { 100_000 };
 /// While the application [is busy](Application::is_busy), a log grows to this many times its limit. All replicas would
 /// otherwise encode and sync the whole state at the same entry.
-pub const BUSY_LOG_FACTOR: usize = 2;
+const BUSY_LOG_FACTOR: usize = 2;
+/// Raft's own limit, which also counts the entries without a new batch.
+pub const MAX_SNAPSHOT_INTERVAL_ENTRIES: u64 = (BUSY_LOG_FACTOR * SNAPSHOT_INTERVAL_ENTRIES) as u64;
 /// One call of the application ends with the batch that reaches one of these limits, because readers wait for it.
 const MAX_APPLIED_BATCHES: usize = 64;
 const MAX_APPLIED_BYTES: usize = 128 << 10;
@@ -44,14 +48,14 @@ pub struct StateMachine<A: Application> {
     /// It has an entry before the application gets that.
     pub history: Arc<Mutex<TermHistory>>,
     bytes_since_snapshot: usize,
+    batches_since_snapshot: usize,
     /// `None` during a restore.
     snapshot_file: Option<Arc<SnapshotFile>>,
     pub response_slot: ResponseSlot<A::Response>,
     pub snapshot_due: Arc<Notify>,
     /// The log up to this index includes all applied commands that are not [routine](Application::is_routine).
     pub urgent_index: watch::Sender<u64>,
-    /// Follows [`Application::is_busy`].
-    pub is_busy: Arc<AtomicBool>,
+    pub compactions: Arc<Mutex<CompactionSchedule>>,
 }
 
 impl<A: Application> StateMachine<A> {
@@ -66,11 +70,12 @@ impl<A: Application> StateMachine<A> {
             applied_serials: AppliedSerials::new(),
             history,
             bytes_since_snapshot: 0,
+            batches_since_snapshot: 0,
             snapshot_file,
             response_slot: Arc::default(),
             snapshot_due: Arc::default(),
             urgent_index: watch::Sender::default(),
-            is_busy: Arc::default(),
+            compactions: Arc::default(),
         }
     }
 
@@ -173,11 +178,14 @@ impl<A: Application> StateMachine<A> {
         }
         self.applied_serials.insert(batch.proposer_id, batch.serial);
         self.bytes_since_snapshot += batch.count_bytes();
+        self.batches_since_snapshot += 1;
         let snapshot_bytes = self.snapshot_file.as_ref().map_or(0, |file| file.count_bytes());
-        let is_busy = self.application.is_busy();
-        self.is_busy.store(is_busy, Ordering::Relaxed);
-        let factor = if is_busy { BUSY_LOG_FACTOR } else { 1 };
-        if self.bytes_since_snapshot >= factor * snapshot_bytes.max(MIN_SNAPSHOT_INTERVAL_BYTES) {
+        let mut compactions = self.compactions.lock();
+        (compactions.expects_peak, compactions.snapshot_bytes) =
+            (self.application.expects_peak(), snapshot_bytes as u64);
+        let interval_count = (self.bytes_since_snapshot / snapshot_bytes.max(MIN_SNAPSHOT_INTERVAL_BYTES))
+            .max(self.batches_since_snapshot / SNAPSHOT_INTERVAL_ENTRIES);
+        if interval_count >= BUSY_LOG_FACTOR || (interval_count > 0 && !self.application.is_busy()) {
             self.snapshot_due.notify_waiters();
         }
         true
@@ -263,7 +271,7 @@ impl<A: Application> RaftStateMachine<TypeConfig> for StateMachine<A> {
     }
 
     async fn get_snapshot_builder(&mut self) -> SnapshotBuilder {
-        self.bytes_since_snapshot = 0;
+        (self.bytes_since_snapshot, self.batches_since_snapshot) = (0, 0);
         self.capture_snapshot()
     }
 
