@@ -12,7 +12,7 @@ use xorcast_planner::{Activation, PlacementView, Refusal, RequestSpec};
 use xorcast_proto::timing::{COMMIT_TIMEOUT, PROGRESS_INTERVAL};
 use xorcast_proto::{
     Acceptance, Accepted, CoordinatorMessage, Epoch, IntactPieces, MAX_CLIP_ID_BYTES, MAX_OPEN_REQUESTS_PER_PHONE,
-    PlayRequest, RefusalReason, Rendition, RequestId, ResumedPlay,
+    PlayRequest, RefusalReason, Rendition, RequestId,
 };
 
 use super::context::{Context, TICK_INTERVAL};
@@ -33,16 +33,6 @@ const SATURATED_RETRY_AFTER_MS: std::ops::Range<u64> = 5000..15_000;
 
 fn draw_refusal(context: &mut Context, reason: RefusalReason) -> Refusal {
     Refusal { reason, retry_after: Duration::from_millis(context.shared.random.u64(RETRY_AFTER_MS)) }
-}
-
-fn has_earlier_acceptance(context: &Context, id: RequestId, resumed: &ResumedPlay) -> bool {
-    resumed.acceptance.as_deref().is_some_and(|signed| {
-        let Acceptance { request, content, play, .. } = signed.payload;
-        request.phone == id.phone
-            && content == resumed.content
-            && play.is_some()
-            && context.shared.config.verifying_key.verify(signed).is_ok()
-    })
 }
 
 impl OpenRequests {
@@ -157,8 +147,8 @@ impl OpenRequests {
         if let Some(resumed) = request.get_resumed_play() {
             let has_encoding = |old: &&ClipVersion| hash_encoding(&old.manifest.payload) == resumed.encoding_hash;
             // Only the acceptance shows that the play has begun before a takedown or an embargo.
-            let is_permitted =
-                state.get_current_version(&request.clip_id).is_some() || has_earlier_acceptance(context, id, resumed);
+            let is_permitted = state.get_current_version(&request.clip_id).is_some()
+                || crate::has_earlier_acceptance(resumed, id.phone, &context.shared.config.verifying_key);
             return match state.get_version(resumed.content).filter(|old| is_permitted && has_encoding(old)) {
                 Some(old) => self.admit_version(context, id, Some(old.clone())),
                 None => self.refuse_with_jitter(context, id, RefusalReason::UnknownClip),
