@@ -104,6 +104,7 @@ impl Context {
             is_admission_paused,
             connected_replicas,
             is_origin_alive,
+            settled_write_revision: *self.venue.write_revision.borrow(),
             applied_log_index: self.raft.get_status().applied_log_index,
             log_write_s: self.raft.get_write_duration().as_secs_f64(),
             ..report
