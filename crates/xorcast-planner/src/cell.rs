@@ -282,6 +282,9 @@ impl Cell {
 
     /// Rereads what `phone` holds of every requested clip.
     pub fn reload_phone(&mut self, view: &dyn PlacementView, phone: PhoneSlot) {
+        if !self.phones.records[phone].update_shared(view) {
+            return;
+        }
         for (_, clip) in &mut self.clips {
             if clip.update_phone(view, &self.phones, phone) {
                 for (slot, _) in self.requests.iter().filter(|(_, request)| request.phone == phone) {

@@ -13,7 +13,8 @@ use xorcast_proto::{ContentId, Hash, Layout, PieceIndex, Role, SubsetFamily, Tim
 use crate::bits::{self, BitMatrix};
 use crate::demands::MIN_DELIVERY_RATIO;
 use crate::holder_counts::HolderCounts;
-use crate::phones::{Phone, PhoneSlot, PhoneTable};
+use crate::phones::{PhoneSlot, PhoneTable};
+use crate::records::RecordKey;
 use crate::request::RequestSlot;
 use crate::segments::SegmentTable;
 use crate::{PlacementRecord, PlacementView, RequestSpec};
@@ -42,8 +43,9 @@ struct Source {
 }
 
 impl Source {
-    fn new(record: Option<PlacementRecord>, phone: &Phone, content: ContentId) -> Self {
-        let offer = phone.completed_clips.iter().find(|clip| clip.content == content);
+    fn new(record: Option<PlacementRecord>, phones: &PhoneTable, slot: PhoneSlot, content: ContentId) -> Self {
+        let offers = if phones.records[slot].may_offer(content) { &phones[slot].completed_clips[..] } else { &[] };
+        let offer = offers.iter().find(|clip| clip.content == content);
         let (encoded_piece_count, is_copy_withdrawn) =
             offer.map_or((0, false), |offer| (offer.piece_count, offer.is_withdrawn));
         match record {
@@ -103,6 +105,7 @@ pub struct Clip {
     /// The last holder that was excluded because the requesters did not hear it. Its exclusion may have ended.
     pub excluded_holder: Option<PhoneSlot>,
     layout: Option<Layout>,
+    record_key: RecordKey,
     /// The phones whose cached and encoded pieces are in `holders` and `held_pieces`: those that have shared or offered
     /// the clip since [`Self::load_holders`]. Most phones of a cell are suspended, and send nothing during a request.
     indexed_phones: Vec<u64>,
@@ -138,11 +141,15 @@ impl Clip {
         let (layout, source_piece_count) = (view.get_layout(spec.content), spec.count_source_pieces());
         let bus_piece_count = Self::count_bus_pieces(source_piece_count, layout, delivery_ratio);
         let mut sources = vec![Source::default(); phones.get_sharers().len() * 64];
-        let records = view.list_records(&Vec::from_iter(phones.iter().map(|(_, phone)| phone.id)), spec.content);
+        let record_key = RecordKey { content: spec.content, index: view.find_record_index(spec.content) };
+        // Each length is a cache miss. A separate loop lets them overlap.
+        let mut lengths = Vec::with_capacity(phones.phone_count());
+        lengths.extend(phones.records.iter().map(|(_, records)| records.get_prefix_length(record_key)));
         let mut retracted_pieces = FxHashMap::default();
-        for ((slot, phone), record) in phones.iter().zip(records) {
+        for ((slot, records), length) in phones.records.iter().zip(lengths) {
+            let record = records.build_record(view, record_key, length, || layout);
             retracted_pieces.extend(get_retracted_pieces(record).map(|pieces| (slot, pieces.into())));
-            sources[slot] = Source::new(record, phone, spec.content);
+            sources[slot] = Source::new(record, phones, slot, spec.content);
         }
         let cached_count: f64 = sources.iter().map(|source| f64::from(source.count_cached_pieces())).sum();
         Self {
@@ -162,6 +169,7 @@ impl Clip {
             bus_piece_count,
             excluded_holder: None,
             layout,
+            record_key,
             indexed_phones: vec![0; phones.get_sharers().len()],
             indexed_change_count: None,
             holders: BitMatrix::new(0, phones.get_sharers().len()),
@@ -253,8 +261,10 @@ impl Clip {
         self.uncached_holders.resize(word_count, 0);
         self.indexed_phones.resize(word_count, 0);
         self.sources.resize(word_count * 64, Source::default());
-        let record = view.get_record(phones[slot].id, self.content);
-        let (source, retracted) = (Source::new(record, &phones[slot], self.content), get_retracted_pieces(record));
+        self.record_key.index = self.record_key.index.or_else(|| view.find_record_index(self.content));
+        let (records, key) = (&phones.records[slot], self.record_key);
+        let record = records.build_record(view, key, records.get_prefix_length(key), || view.get_layout(key.content));
+        let (source, retracted) = (Source::new(record, phones, slot, self.content), get_retracted_pieces(record));
         if source == self.sources[slot] && retracted == self.retracted_pieces.get(&slot).map(|pieces| &**pieces) {
             return false;
         }

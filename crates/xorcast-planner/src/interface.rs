@@ -1,7 +1,10 @@
 //! The planner's inputs and outputs.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use xorcast_admission::{ArrivalHistory, ChannelBooking, OriginLedger, Scenario};
 use xorcast_proto::{
     ContentId, CoordinatorMessage, Grant, Hash, Layout, Manifest, PerSegment, PhoneId, PieceIndex, PieceSet, PlayTerms,
@@ -19,9 +22,14 @@ pub trait PlacementView {
     /// Returns the committed record of `phone` for `content`, if any.
     fn get_record(&self, phone: PhoneId, content: ContentId) -> Option<PlacementRecord<'_>>;
 
-    /// Returns [`Self::get_record`] of each of `phones`. A clip's first requester needs those of the whole cell.
-    fn list_records(&self, phones: &[PhoneId], content: ContentId) -> Vec<Option<PlacementRecord<'_>>> {
-        phones.iter().map(|&phone| self.get_record(phone, content)).collect()
+    /// Returns all current records of `phone`. Without them, the planner calls [`Self::get_record`] for each.
+    fn share_records(&self, _phone: PhoneId) -> Option<SharedRecords> {
+        None
+    }
+
+    /// Returns the index of `content` in [`SharedRecords`]. It stays the same for as long as the version has a layout.
+    fn find_record_index(&self, _content: ContentId) -> Option<u32> {
+        None
     }
 
     /// Returns whether `left` and `right` are renditions or versions of one clip.
@@ -58,6 +66,35 @@ pub struct PlacementRecord<'a> {
     pub kept_length: u32,
     /// In ascending order.
     pub retracted: &'a [PieceIndex],
+}
+
+impl PlacementRecord<'_> {
+    /// Returns a record without retracted pieces, unless it is empty. A phone can report any length, so the layout limits it.
+    pub fn new(
+        role: Role,
+        prefix_length: u32,
+        get_layout: impl Fn() -> Option<Layout>,
+        get_kept_length: impl Fn() -> Option<u32>,
+    ) -> Option<Self> {
+        let prefix_length = prefix_length.min((prefix_length > 0).then(get_layout)??.placed_piece_count);
+        let kept_length = get_kept_length().map_or(prefix_length, |length| length.min(prefix_length));
+        (prefix_length > 0).then_some(Self { role, prefix_length, kept_length, retracted: &[] })
+    }
+}
+
+/// One phone's records at one time. A change of a record replaces `prefix_lengths` or `kept_lengths` with a new allocation.
+#[derive(Clone, Debug)]
+pub struct SharedRecords {
+    pub role: Role,
+    /// A little-endian `u16` for each [`PlacementView::find_record_index`]; absent ones are 0.
+    pub prefix_lengths: Bytes,
+    /// By the same index, for the records with a withdrawal.
+    pub kept_lengths: Arc<BTreeMap<u32, u32>>,
+    pub has_retractions: bool,
+    /// This and all later versions did not exist yet.
+    pub next_content: ContentId,
+    /// It changes whenever a layout does.
+    pub allocation_revision: u64,
 }
 
 /// A request, pinned to a clip version.

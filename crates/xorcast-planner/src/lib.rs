@@ -27,6 +27,7 @@ mod pricing;
 mod prober;
 mod ranking;
 mod receptions;
+mod records;
 mod relays;
 mod request;
 mod round;

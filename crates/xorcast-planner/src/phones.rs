@@ -12,6 +12,7 @@ use xorcast_proto::timing::LEASE_DURATION;
 use xorcast_proto::{ClipOffer, MAX_OFFERS_PER_STATUS, PhoneId, PhoneStatus, Timestamp};
 
 use crate::bits;
+use crate::records::PhoneRecords;
 
 /// A sender is quarantined when this many different receivers have reported it.
 const QUARANTINE_REPORT_COUNT: usize = 3;
@@ -61,6 +62,8 @@ pub struct Phone {
 pub struct PhoneTable {
     phones: Slab<Phone>,
     slots: FxHashMap<PhoneId, PhoneSlot>,
+    /// Has the slots of `phones`. It is separate, because a new clip reads all of it.
+    pub records: Slab<PhoneRecords>,
     sharers: Vec<u64>,
     excluded_phones: Vec<PhoneId>,
     /// Transmissions ordered from each slot.
@@ -90,6 +93,7 @@ impl Default for PhoneTable {
         Self {
             phones: Slab::new(),
             slots: FxHashMap::default(),
+            records: Slab::new(),
             sharers: vec![0; GROWTH_WORDS],
             excluded_phones: Vec::new(),
             sent_counts: vec![0; GROWTH_WORDS * 64],
@@ -212,10 +216,14 @@ impl PhoneTable {
         };
         let slot = match self.find_slot(id) {
             Some(slot) => {
+                if self.phones[slot].completed_clips != phone.completed_clips {
+                    self.records[slot].set_offers(&phone.completed_clips);
+                }
                 self.phones[slot] = phone;
                 slot
             }
             None => {
+                self.records.insert(PhoneRecords::new(id, &phone.completed_clips));
                 let slot = self.phones.insert(phone);
                 self.slots.insert(id, slot);
                 if slot == self.sent_counts.len() {
@@ -232,6 +240,7 @@ impl PhoneTable {
 
     pub fn remove_phone(&mut self, slot: PhoneSlot) {
         self.set_sharer(slot, false);
+        self.records.remove(slot);
         self.slots.remove(&self.phones.remove(slot).id);
     }
 

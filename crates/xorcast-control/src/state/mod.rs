@@ -60,7 +60,7 @@ use staged_parts::StagedParts;
 use totals::RequestTotals;
 use write_revisions::WriteRevisions;
 use xorcast_admission::{ArrivalHistory, Booking, ChannelBooking, ChannelLedger, OriginLedger, Reservation};
-use xorcast_planner::{PlacementRecord, PlacementView};
+use xorcast_planner::{PlacementRecord, PlacementView, SharedRecords};
 use xorcast_proto::{CellId, ContentId, Layout, PhoneId, PlayTerms, RefusalReason, RequestId, Timestamp};
 
 use crate::{Command, CommandError, CommandLevel, MAX_CLIP_COUNT, OriginHealth, Phase, Response, StoredConfig};
@@ -441,22 +441,22 @@ impl PlacementView for VenueState {
 
     fn get_record(&self, phone: PhoneId, content: ContentId) -> Option<PlacementRecord<'_>> {
         let (entry, slot) = (self.phones.entries.get(&phone)?, self.catalog.versions.get(&content)?.slot);
-        entry.build_record(slot, entry.get_prefix_length(slot), || self.get_layout(content))
+        entry.build_record(slot, || self.get_layout(content))
     }
 
-    /// Each step misses the processor's cache for each phone. Separate loops let those misses overlap.
-    fn list_records(&self, phones: &[PhoneId], content: ContentId) -> Vec<Option<PlacementRecord<'_>>> {
-        let (Some(version), layout @ Some(_)) = (self.catalog.versions.get(&content), self.get_layout(content)) else {
-            return vec![None; phones.len()];
-        };
-        let entries = Vec::from_iter(phones.iter().map(|phone| self.phones.entries.get(phone)));
-        let lengths =
-            Vec::from_iter(entries.iter().map(|entry| entry.map_or(0, |entry| entry.get_prefix_length(version.slot))));
-        entries
-            .into_iter()
-            .zip(lengths)
-            .map(|(entry, length)| entry?.build_record(version.slot, length, || layout))
-            .collect()
+    fn share_records(&self, phone: PhoneId) -> Option<SharedRecords> {
+        self.phones.entries.get(&phone).map(|entry| SharedRecords {
+            role: entry.role,
+            prefix_lengths: entry.prefix_lengths.clone(),
+            kept_lengths: entry.kept_lengths.clone(),
+            has_retractions: !entry.retracted.is_empty(),
+            next_content: self.catalog.next_content,
+            allocation_revision: self.allocation.revision,
+        })
+    }
+
+    fn find_record_index(&self, content: ContentId) -> Option<u32> {
+        self.catalog.versions.get(&content).map(|version| version.slot)
     }
 }
 

@@ -54,20 +54,14 @@ impl PhoneEntry {
         self.retracted.get(&slot).map_or(&[], Vec::as_slice)
     }
 
-    /// `prefix_length` is that of `slot`. A phone can report any length, so the layout limits it.
     pub(super) fn build_record(
         &self,
         slot: Slot,
-        prefix_length: u32,
         get_layout: impl Fn() -> Option<Layout>,
     ) -> Option<PlacementRecord<'_>> {
-        let prefix_length = prefix_length.min((prefix_length > 0).then(get_layout)??.placed_piece_count);
-        (prefix_length > 0).then(|| PlacementRecord {
-            role: self.role,
-            prefix_length,
-            kept_length: self.get_kept_length(slot).min(prefix_length),
-            retracted: self.get_retracted(slot),
-        })
+        let get_kept_length = || self.kept_lengths.get(&slot).copied();
+        let record = PlacementRecord::new(self.role, self.get_prefix_length(slot), get_layout, get_kept_length)?;
+        Some(PlacementRecord { retracted: self.get_retracted(slot), ..record })
     }
 
     fn set_records<'a>(
