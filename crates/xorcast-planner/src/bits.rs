@@ -156,12 +156,12 @@ pub fn is_empty(words: &[u64]) -> bool {
     !has_common_bit([words])
 }
 
-/// Starts to load `words` into the processor's cache. A cell's sets have left it between two rounds, and a loop that
+/// Starts to load `values` into the processor's cache. A cell's sets have left it between two rounds, and a loop that
 /// prefetches those of its next iterations waits for their misses together.
 #[inline(always)]
-pub fn prefetch(words: &[u64]) {
+pub fn prefetch<T>(values: &[T]) {
     #[cfg(target_arch = "x86_64")]
-    for block in words.chunks(BLOCK_WORDS) {
+    for block in values.chunks(size_of::<Block>() / size_of::<T>()) {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
         #[expect(unsafe_code)]
         // SAFETY: every x86-64 processor has SSE, and the instruction accepts any address.
@@ -170,7 +170,7 @@ pub fn prefetch(words: &[u64]) {
         }
     }
     #[cfg(not(target_arch = "x86_64"))]
-    let _ = words;
+    let _ = values;
 }
 
 /// Replaces the contents of `target` with `source`.

@@ -103,6 +103,7 @@ impl Cell {
         self.requests.iter().find(|(_, request)| request.id == id).map(|(slot, _)| slot)
     }
 
+    /// A request that stays for a round also needs [`Self::load_side_information`].
     pub fn insert_request(
         &mut self,
         now: Timestamp,
@@ -117,9 +118,6 @@ impl Cell {
                 let mut clip = Clip::new(view, &self.phones, spec, self.delivery_ratio);
                 let related = self.clips.iter().find(|(_, other)| view.is_same_clip(other.content, spec.content));
                 clip.family = related.map_or(spec.content, |(_, other)| other.family);
-                for (slot, request) in &self.requests {
-                    clip.load_side_information(slot, request.phone, &mut pieces);
-                }
                 self.clips.insert(clip)
             }
         };
@@ -138,9 +136,23 @@ impl Cell {
             if request.has_peering { (request.allowances.airtime as f64 / configured_ratio) as i64 } else { 0 };
         let slot = self.requests.insert(request);
         self.clips[clip].requesters.push(slot);
-        self.clips.iter_mut().for_each(|(_, clip)| clip.load_side_information(slot, phone, &mut pieces));
         self.enqueue_request(slot);
         slot
+    }
+
+    /// Lists what the phone of `slot`, the last inserted request, holds of every clip. If its clip is new, it also lists
+    /// what the other requesters hold of that.
+    pub fn load_side_information(&mut self, slot: RequestSlot) {
+        let (request, mut pieces) = (&self.requests[slot], Vec::new());
+        let clip = &mut self.clips[request.clip];
+        if clip.requesters.len() == 1 {
+            // The highest slot allocates all rows.
+            for (other_slot, other) in self.requests.iter().rev() {
+                clip.load_side_information(other_slot, other.phone, &mut pieces);
+            }
+        }
+        self.clips.iter().for_each(|(_, clip)| clip.prefetch_source(request.phone));
+        self.clips.iter_mut().for_each(|(_, clip)| clip.load_side_information(slot, request.phone, &mut pieces));
     }
 
     /// Reserves the time to decode the clip, to decode half of it again after a repair, and to decode the phone's other
@@ -285,6 +297,7 @@ impl Cell {
         if !self.phones.records[phone].update_shared(view) {
             return;
         }
+        self.clips.iter().for_each(|(_, clip)| clip.prefetch_source(phone));
         for (_, clip) in &mut self.clips {
             if clip.update_phone(view, &self.phones, phone) {
                 for (slot, _) in self.requests.iter().filter(|(_, request)| request.phone == phone) {
@@ -316,6 +329,7 @@ impl Cell {
         let sharer_count = self.phones.count_sharers();
         let survival_probability =
             self.envelope.get_survival_probability(self.phones.estimate_running_count(), sharer_count);
+        self.clips.iter().for_each(|(_, clip)| clip.prefetch_phone_sets());
         for (_, clip) in &mut self.clips {
             clip.refresh_availability(now, &self.phones, sharer_count, survival_probability);
         }

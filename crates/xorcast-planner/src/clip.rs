@@ -253,6 +253,16 @@ impl Clip {
         }
     }
 
+    pub fn prefetch_source(&self, slot: PhoneSlot) {
+        bits::prefetch(self.sources.get(slot..=slot).unwrap_or_default());
+    }
+
+    /// Prefetches what each [`Self::refresh_availability`] reads.
+    pub fn prefetch_phone_sets(&self) {
+        bits::prefetch(&self.indexed_phones);
+        bits::prefetch(&self.uncached_holders);
+    }
+
     /// Reloads one phone. Returns whether its record or its completed copy had changed.
     pub fn update_phone(&mut self, view: &dyn PlacementView, phones: &PhoneTable, slot: PhoneSlot) -> bool {
         let word_count = phones.get_sharers().len();
@@ -440,7 +450,7 @@ impl Clip {
 
     pub fn load_side_information(&mut self, request: RequestSlot, phone: PhoneSlot, pieces: &mut Vec<PieceIndex>) {
         self.list_held_pieces(phone, pieces);
-        self.side_information.reserve_rows(request + 1);
+        self.side_information.reserve_rows((request + 1).next_power_of_two());
         let row = self.side_information.get_row_mut(request);
         row.fill(0);
         pieces.iter().for_each(|&piece| bits::insert(row, piece.into()));

@@ -252,11 +252,13 @@ impl Planner {
         let slot = self.cell.insert_request(now, view, phone, &spec);
         let clip = &mut self.cell.clips[self.cell.requests[slot].clip];
         self.cell.requests[slot].withdrawn_pieces = clip.collect_withdrawn_pieces(&self.cell.phones);
-        let result = self.check_request(now, view, slot, Occasion::Arrival(&spec));
-        result.inspect(|_| self.cell.plays.discard_backlog()).map_err(|Overloaded| {
+        let Ok(booking) = self.check_request(now, view, slot, Occasion::Arrival(&spec)) else {
             self.remove_request(slot);
-            self.draw_refusal(RefusalReason::Overloaded)
-        })
+            return Err(self.draw_refusal(RefusalReason::Overloaded));
+        };
+        self.cell.load_side_information(slot);
+        self.cell.plays.discard_backlog();
+        Ok(booking)
     }
 
     /// Returns the cell's load if faults, moves or progress have changed it enough to record it. Call it periodically.
@@ -332,6 +334,7 @@ impl Planner {
             self.cell.requests[slot].stage = Stage::Activated;
         }
         if known_slot.is_none() {
+            self.cell.load_side_information(slot);
             self.resumed_at = now;
             self.cell.plays.discard_backlog();
             self.cell.requests[slot].is_resumed = true;
