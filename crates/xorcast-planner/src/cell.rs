@@ -39,6 +39,8 @@ pub struct Cell {
     pub plays: PlayMeter,
     pub clips: Slab<Clip>,
     pub requests: Slab<Request>,
+    /// Has the slots of `requests`, whose scan would miss the processor's cache for each.
+    request_ids: Slab<RequestId>,
     /// All requests, in order of delivery deadline.
     pub queue: Vec<RequestSlot>,
     /// Measured share of ordered frames that reach a typical receiver.
@@ -67,6 +69,7 @@ impl Cell {
             plays: PlayMeter::default(),
             clips: Slab::new(),
             requests: Slab::new(),
+            request_ids: Slab::new(),
             queue: Vec::new(),
             delivery_ratio: ReceptionSamples::default().estimate_ratio(1.0 - parameters.bus_loss),
             long_term_ratio: 1.0 - parameters.bus_loss,
@@ -100,7 +103,7 @@ impl Cell {
     }
 
     pub fn find_request(&self, id: RequestId) -> Option<RequestSlot> {
-        self.requests.iter().find(|(_, request)| request.id == id).map(|(slot, _)| slot)
+        self.request_ids.iter().find(|&(_, &other)| other == id).map(|(slot, _)| slot)
     }
 
     /// A request that stays for a round also needs [`Self::load_side_information`].
@@ -134,6 +137,7 @@ impl Cell {
         let configured_ratio = (1.0 - self.parameters.bus_loss).max(self.get_min_delivery_ratio());
         request.allowances.airtime =
             if request.has_peering { (request.allowances.airtime as f64 / configured_ratio) as i64 } else { 0 };
+        self.request_ids.insert(request.id);
         let slot = self.requests.insert(request);
         self.clips[clip].requesters.push(slot);
         self.enqueue_request(slot);
@@ -274,6 +278,7 @@ impl Cell {
 
     /// Removes a request, and its clip if it was the last requester. Returns the removed clip's slot.
     pub fn remove_request(&mut self, slot: RequestSlot) -> Option<ClipSlot> {
+        self.request_ids.remove(slot);
         let request = self.requests.remove(slot);
         if request.is_active() && request.sum_remaining() > 0.0 {
             self.plays.discard_backlog();

@@ -410,11 +410,12 @@ impl Planner {
 
     /// Forgets a request, whether admitted or active. Idempotent.
     pub fn close_request(&mut self, request: RequestId) {
-        let open = self.cell.find_request(request).map(|slot| &self.cell.requests[slot]);
-        if let Some(play) = open.filter(|open| open.is_play && open.is_active() && open.sum_remaining() > 0.0) {
-            self.cell.plays.record_departure(self.cell.refreshed_at, play);
+        let Some(slot) = self.cell.find_request(request) else { return };
+        let open = &self.cell.requests[slot];
+        if open.is_play && open.is_active() && open.sum_remaining() > 0.0 {
+            self.cell.plays.record_departure(self.cell.refreshed_at, open);
         }
-        self.remove_requests(|open| open.id == request);
+        self.remove_request(slot);
     }
 
     /// Handles `RenewLease`, `Progress`, `OrderResult`, `FetchResult`, `FetchedPieces` and `ReportSenders` only.
