@@ -349,7 +349,8 @@ impl<'a> Connections<'a> {
                 let limit = if self.workload.phones[index].is_sharing { MAX_SHARER_DELAY } else { Duration::MAX };
                 let delay = (reconnect_after.min(limit) / 3).mul_f64(2.0 + self.rng.f64());
                 self.close_connection(index, is_standby, delay);
-                if self.venue.has_open_requests(index) {
+                // The replica knows no request of the standby's ID, so it would close a new connection again.
+                if !is_standby && self.venue.has_open_requests(index) {
                     self.open_connection(index, is_standby);
                 }
             }

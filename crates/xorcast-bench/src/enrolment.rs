@@ -5,7 +5,9 @@ use futures_util::{StreamExt, TryStreamExt};
 use xorcast_coding::Listing;
 use xorcast_config::{ClusterConfig, ServerRole};
 use xorcast_net::{Connector, MessageReader, MessageWriter};
-use xorcast_proto::{CatalogMessage, CatalogRequest, CoordinatorMessage, PhoneMessage};
+use xorcast_proto::{
+    Assignment, AssignmentEntry, CatalogMessage, CatalogRequest, CellId, CoordinatorMessage, Holding, PhoneMessage,
+};
 use xorcast_sim::{ExternalContext, FilledPhone};
 use xorcast_workload::Workload;
 
@@ -21,31 +23,59 @@ async fn connect_phone(config: &ClusterConfig, index: usize, token: &str) -> Res
         .await?)
 }
 
-/// Returns the phones in the workload's order. `tokens` has that order too.
-pub async fn enrol_phones(
-    context: &'static ExternalContext<'static>,
-    workload: &'static Workload,
+/// `fill_cache` gets the phone's index and its assignment, and returns a result and the placement report.
+async fn enrol_phones<T: Send + 'static>(
     config: &'static ClusterConfig,
-    tokens: impl Iterator<Item = String>,
-) -> Result<Vec<FilledPhone>> {
-    let enrol_phone = async move |index: usize, token: String| {
+    phones: impl Iterator<Item = (String, CellId, u64)>,
+    fill_cache: impl Fn(usize, Assignment) -> (T, PhoneMessage) + Copy + Send + Sync + 'static,
+) -> Result<Vec<T>> {
+    let enrol_phone = move |index: usize, (token, ticket_cell, quota_bytes): (String, _, _)| async move {
         let (mut reader, mut writer) = connect_phone(config, index, &token).await?;
-        let xorcast_workload::Phone { ticket_cell, storage_bytes: quota_bytes, .. } = workload.phones[index];
         writer.send(&PhoneMessage::Enrol { ticket_cell, quota_bytes, options: Default::default() }).await?;
-        let (phone, report) = loop {
+        let (result, report) = loop {
             if let CoordinatorMessage::Assignment(assignment) = reader.receive().await? {
-                break context.fill_phone(index, *assignment);
+                break fill_cache(index, *assignment);
             }
         };
         writer.send(&report).await?;
         while !matches!(reader.receive().await?, CoordinatorMessage::PlacementRecorded { .. }) {}
-        anyhow::Ok(phone)
+        anyhow::Ok(result)
     };
-    let spawn_task = |(index, token)| async move {
-        let result = tokio::spawn(tokio::time::timeout(PHONE_TIMEOUT, enrol_phone(index, token))).await?;
+    let spawn_task = |(index, phone)| async move {
+        let result = tokio::spawn(tokio::time::timeout(PHONE_TIMEOUT, enrol_phone(index, phone))).await?;
         result.map_err(Into::into).flatten().with_context(|| format!("cannot enrol the phone with index {index}"))
     };
-    futures_util::stream::iter(tokens.enumerate()).map(spawn_task).buffered(CONCURRENT_PHONE_COUNT).try_collect().await
+    futures_util::stream::iter(phones.enumerate()).map(spawn_task).buffered(CONCURRENT_PHONE_COUNT).try_collect().await
+}
+
+/// Returns the phones in the workload's order. `tokens` has that order too.
+pub async fn enrol_workload_phones(
+    context: &'static ExternalContext<'static>,
+    workload: &Workload,
+    config: &'static ClusterConfig,
+    tokens: impl Iterator<Item = String>,
+) -> Result<Vec<FilledPhone>> {
+    let phones = tokens.zip(&workload.phones).map(|(token, phone)| (token, phone.ticket_cell, phone.storage_bytes));
+    enrol_phones(config, phones, move |index, assignment| context.fill_phone(index, assignment)).await
+}
+
+/// These phones only enlarge the replicated state.
+pub async fn enrol_other_phones(
+    config: &'static ClusterConfig,
+    cell: CellId,
+    tokens: impl Iterator<Item = String>,
+) -> Result<()> {
+    let report_assignment = |_, assignment: Assignment| {
+        let to_holding = |entry: AssignmentEntry| Holding {
+            content: entry.layout.content,
+            prefix_length: entry.piece_count,
+            retracted: Vec::new(),
+        };
+        let holdings = assignment.entries.into_iter().map(to_holding).collect();
+        ((), PhoneMessage::ReportPlacement { sequence: 1, is_full: true, holdings })
+    };
+    let phones = tokens.map(|token| (token, cell, config.venue.typical_quota_bytes));
+    enrol_phones(config, phones, report_assignment).await.map(drop)
 }
 
 pub async fn fetch_listing(config: &ClusterConfig, token: &str) -> Result<Listing> {

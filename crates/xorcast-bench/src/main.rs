@@ -60,6 +60,9 @@ struct Arguments {
     coordinator_count: u8,
     #[arg(long = "origins", default_value_t = 2)]
     origin_count: u8,
+    /// Also enrol this many phones that never connect again. With 80000, the state has the size of a full venue's.
+    #[arg(long = "other-phones", default_value_t = 0)]
+    other_phone_count: u64,
     /// Replaces the default number of the replica's cores.
     #[arg(long = "replica-cores")]
     replica_core_count: Option<usize>,
@@ -205,7 +208,10 @@ async fn run_benchmark(arguments: &Arguments) -> Result<Measurement> {
     let ids = workload.phones.iter().map(|phone| [phone.id.0, phone.id.0 + STANDBY_ID_OFFSET]);
     let tokens = Vec::from_iter(ids.map(|ids| ids.map(issue_token)));
     let own_tokens = tokens.iter().map(|[token, _]| token.clone());
-    let phones = cluster.supervise_nodes(enrolment::enrol_phones(context, workload, &setup.config, own_tokens)).await?;
+    let phones =
+        cluster.supervise_nodes(enrolment::enrol_workload_phones(context, workload, &setup.config, own_tokens)).await?;
+    let other_tokens = (0..arguments.other_phone_count).map(|index| issue_token(2 * STANDBY_ID_OFFSET + index));
+    cluster.supervise_nodes(enrolment::enrol_other_phones(&setup.config, roles.standby_cell, other_tokens)).await?;
     let listing = enrolment::fetch_listing(&setup.config, &tokens[0][0]).await?;
     operator.start_match().await?;
 

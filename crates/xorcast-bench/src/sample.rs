@@ -22,6 +22,8 @@ pub struct Sample {
     pub threads: BTreeMap<String, (String, CpuTime)>,
     pub peak_resident_bytes: u64,
     pub open_file_count: usize,
+    /// All packets on the loopback interface, including those between the servers.
+    pub packet_count: u64,
     /// Keyed by the name with its labels.
     pub metrics: BTreeMap<String, f64>,
 }
@@ -33,6 +35,10 @@ fn read_cpu_time(directory: &Path) -> Option<(String, CpuTime)> {
     let ticks_per_second = rustix::param::clock_ticks_per_second() as f64;
     let parse_seconds = |index| Some(fields.split(' ').nth(index)?.parse::<f64>().ok()? / ticks_per_second);
     Some((name.to_owned(), CpuTime { user_s: parse_seconds(11)?, kernel_s: parse_seconds(12)? }))
+}
+
+fn read_packet_count() -> Option<u64> {
+    std::fs::read_to_string("/proc/net/dev").ok()?.split_once(" lo:")?.1.split_whitespace().nth(1)?.parse().ok()
 }
 
 impl Sample {
@@ -58,6 +64,7 @@ impl Sample {
             threads,
             peak_resident_bytes: peak_kibibytes.context("the status has no VmHWM")?.parse::<u64>()? * 1024,
             open_file_count: std::fs::read_dir(directory.join("fd"))?.count(),
+            packet_count: read_packet_count().context("/proc/net/dev has no loopback interface")?,
             metrics: text.lines().filter_map(parse_metric).collect(),
         })
     }

@@ -123,11 +123,12 @@ impl Measurement {
             if self.report.has_passed() { "passed" } else { "FAILED" },
         );
         println!(
-            "replica: commit {:.0} ms in the first 5 s, {:.0} ms overall; peak memory {} MB; open files {}",
+            "replica: commit {:.0} ms in the first 5 s, {:.0} ms overall; peak memory {} MB; open files {}; {:.0} packets/s on loopback",
             self.get_commit_ms(1),
             self.get_commit_ms(2),
             last.peak_resident_bytes / 1_000_000,
             self.samples.iter().map(|sample| sample.open_file_count).max().unwrap_or(0),
+            (last.packet_count - self.samples[0].packet_count) as f64 / duration_s,
         );
         println!(
             "{}: {:.4} cores per cell, {message_count:.1} messages per request ({:.1} at the phones)",
