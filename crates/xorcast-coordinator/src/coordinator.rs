@@ -26,6 +26,7 @@ use crate::command_level::CheckedProposer;
 use crate::configs::Configs;
 use crate::context::{CellHandle, Context};
 use crate::health::Health;
+use crate::input_lag::measure_input_lag;
 use crate::leadership::find_successor;
 use crate::mailbox::Mailbox;
 use crate::order_log::OrderLog;
@@ -39,6 +40,8 @@ use crate::threads::RuntimeThread;
 /// A clean shutdown waits at most this long for other replicas to take over the cells.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_QUEUED_HEARTBEATS: usize = 64;
+/// One thread serves the connections of this many planner threads' cells (journal/message-cost.md).
+const PLANNERS_PER_PHONE_THREAD: usize = 8;
 
 #[derive(Clone)]
 pub struct CoordinatorOptions {
@@ -75,7 +78,7 @@ pub enum CoordinatorError {
 pub struct Coordinator {
     tasks: JoinSet<io::Result<Infallible>>,
     supervisor: JoinHandle<Result<Stop, ConfigError>>,
-    _runtimes: [RuntimeThread; 5],
+    _runtimes: [RuntimeThread; 6],
     context: Arc<Context>,
     options: CoordinatorOptions,
 }
@@ -97,8 +100,8 @@ impl Coordinator {
 
         warn_about_file_limit(&config, replica);
         let worker_count = std::thread::available_parallelism()?.get().min(config.venue.cell_count as usize);
-        // The cells share the threads of the phones' connections, so that a message wakes one thread.
-        let phone_runtime = RuntimeThread::spawn("planner", worker_count)?;
+        let planner_runtime = RuntimeThread::spawn("planner", worker_count)?;
+        let phone_runtime = RuntimeThread::spawn_batching("phone", worker_count.div_ceil(PLANNERS_PER_PHONE_THREAD))?;
         let handshake_runtime = RuntimeThread::spawn("handshake", worker_count.div_ceil(2))?;
         let api_runtime = RuntimeThread::spawn("api", 1)?;
         let raft_runtime = RuntimeThread::spawn_urgent("raft")?;
@@ -184,14 +187,17 @@ impl Coordinator {
             serve_phones(context.clone(), phone_listener, phone_acceptor, handshake_runtime.handle.clone());
         tasks.spawn_on(phone_server.map(Ok), &phone_runtime.handle);
         tasks.spawn_on(serve_api(context.clone(), api_listener), &api_runtime.handle);
+        let lag_monitor =
+            context.bind_task(async |context| measure_input_lag(&context.health, &context.input_lag).await);
+        planner_runtime.handle.spawn(lag_monitor);
         for (cell, inputs) in cell_inputs {
-            tasks.spawn_on(drive_cell(context.clone(), cell, inputs), &phone_runtime.handle);
+            tasks.spawn_on(drive_cell(context.clone(), cell, inputs), &planner_runtime.handle);
         }
         Ok(Self {
             tasks,
             supervisor,
             options,
-            _runtimes: [handshake_runtime, phone_runtime, api_runtime, raft_runtime, replica_runtime],
+            _runtimes: [handshake_runtime, phone_runtime, planner_runtime, api_runtime, raft_runtime, replica_runtime],
             context,
         })
     }
