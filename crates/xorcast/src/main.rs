@@ -3,6 +3,7 @@
 //! Each subcommand is a module of `commands` with a clap `Arguments` struct and
 //! `fn run(Arguments) -> anyhow::Result<()>`. It starts the runtime that it needs; `main` starts none.
 
+mod allocator;
 mod api_command;
 mod config_change;
 mod harness_command;

@@ -8,6 +8,7 @@ use xorcast_coordinator::{Coordinator, CoordinatorOptions};
 use xorcast_net::{ConfigFile, wait_for_shutdown_signal};
 use xorcast_proto::ReplicaIndex;
 
+use crate::allocator::enable_mimalloc;
 use crate::api_command::block_on;
 
 #[derive(clap::Args)]
@@ -30,6 +31,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    enable_mimalloc();
     let config = ClusterConfig::load(&arguments.config)?;
     let secrets_path = arguments.secrets.unwrap_or_else(|| SecretFile::Coordinator.get_path(&arguments.config));
     let data_directory = (arguments.data_directory)
