@@ -6,6 +6,7 @@ State: fixed
 
 **Cause.** A record gets its ID with the periodic attendance, shortly after the enrolment. If the log ended between the two, the restore took the phone for a fan who had returned with a new token, and skipped its erasure.
 
-**Fix.** A restore erases such a record too. The test is unchanged.
+**Fix.** At first, only a restore erased such a record too. An erasure that a late origin returned to a running cluster still skipped it, because it could be that of a returned fan.
+Now every record gets an ID at a restore, or at the start of a timeline that can lack writes. A record without one is then always a later one.
 
-**Remainder.** An erasure that an origin returns to a running cluster still skips it, because it can be that of a returned fan.
+**Test.** That test, unchanged, and `late_erasure_removes_a_record_without_an_id_only_if_it_precedes_the_restore` in xorcast-control.

@@ -113,6 +113,9 @@ impl VenueState {
     fn skip_identifiers(&mut self, now: Timestamp) {
         let skipped_at = std::mem::replace(&mut self.restoration.skipped_at, now);
         self.clear_returned_phones();
+        if self.command_level >= crate::CommandLevel::VERSION_0_6 {
+            self.assign_record_ids(now);
+        }
         let elapsed_s = (now.0 / 1_000_000).saturating_sub(CONTENT_EPOCH_UNIX_S.max(skipped_at.0 / 1_000_000));
         let used_count = u64::from(self.catalog.next_content.0) + SKIPPED_CONTENTS_PER_SECOND * elapsed_s;
         let next_content = ContentId((used_count + CONTENT_MARGIN).min(MAX_SKIPPED_CONTENT) as u32);

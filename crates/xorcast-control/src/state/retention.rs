@@ -89,9 +89,15 @@ impl VenueState {
         self.phones.entries.contains_key(&phone) || self.get_record_id(phone).is_some()
     }
 
-    /// Lists the phones whose enrolment is in the log, but not yet their connection, which gives a record its ID.
-    pub fn list_phones_without_record_id(&self) -> impl Iterator<Item = PhoneId> {
-        self.phones.entries.keys().copied().filter(|&phone| self.get_record_id(phone).is_none())
+    /// Gives an ID to each record whose enrolment is in the log, but not yet its connection. Call it when later writes
+    /// can have been lost, so that a record without an ID is always that of a fan who has enrolled since.
+    ///
+    /// Like a token's ID, it must tell nothing of the phone, so it counts from `now`.
+    pub fn assign_record_ids(&mut self, now: Timestamp) {
+        let phones = self.phones.entries.keys().copied().filter(|&phone| self.get_record_id(phone).is_none());
+        for (phone, record_id) in BTreeSet::from_iter(phones).into_iter().zip(now.0..) {
+            self.retention.records.entry(phone).or_insert((0, self.retention.day)).0 = record_id;
+        }
     }
 
     /// Also revokes the phone's recent tokens and that of its latest connection, with which it would enrol again.

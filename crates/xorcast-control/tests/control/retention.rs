@@ -157,3 +157,26 @@ fn late_erasure_revokes_no_later_token_and_removes_a_record_whose_marker_is_know
     }
     assert!(!has_fan_id(&state) && !state.get_revoked_token_ids().contains(&20));
 }
+
+/// See journal/bugs/restore-revives-record-without-id.md.
+#[test]
+fn late_erasure_removes_a_record_without_an_id_only_if_it_precedes_the_restore() {
+    let (now, options) = (Timestamp(1 << 50), Default::default());
+    let enrolment = Command::Enrol { phone: FAN, ticket_cell: CellId(0), quota_bytes: 1, options };
+    for (is_old_record, old_token_id) in [(true, Some(10)), (true, None), (false, Some(10))] {
+        let mut state = VenueState::default();
+        let create_request = |token_id| Command::RecordPhoneTokenRequest { token_id, phone: FAN, now };
+        let mut commands = vec![Command::RaiseCommandLevel(CommandLevel::VERSION_0_6)];
+        commands.extend(old_token_id.map(create_request));
+        commands.extend(is_old_record.then(|| enrolment.clone()));
+        commands.extend([Command::Restore { restored_at: now, now }, create_request(12)]);
+        commands.extend((!is_old_record).then(|| enrolment.clone()));
+        commands.iter().for_each(|command| _ = state.apply(command));
+
+        for command in state.list_erasure_commands(|phone| phone == FAN, |&id| id == 10) {
+            state.apply(&command);
+        }
+        assert_eq!(state.has_phone_record(FAN), !is_old_record, "{old_token_id:?}");
+        assert!(!state.get_revoked_token_ids().contains(&12) && !state.is_renewal_suspended());
+    }
+}

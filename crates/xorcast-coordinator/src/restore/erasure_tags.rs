@@ -33,14 +33,3 @@ pub fn list_lost_erasures(
 ) -> Vec<Command> {
     state.list_erasure_commands(|phone| is_revoked(&find_next_tag(secrets, state, phone)), &is_revoked)
 }
-
-/// Like [`list_lost_erasures`], for the records without an ID. In a running cluster, such a record can be that of a fan
-/// who has just returned, so this is only for a state that is being restored.
-pub fn list_erasures_without_record_id(
-    secrets: &CoordinatorSecrets,
-    state: &VenueState,
-    is_revoked: impl Fn(&u64) -> bool,
-) -> Vec<Command> {
-    let phones = state.list_phones_without_record_id();
-    phones.filter(|&phone| is_revoked(&find_next_tag(secrets, state, phone))).map(Command::ErasePhone).collect()
-}

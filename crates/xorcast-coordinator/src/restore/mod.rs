@@ -122,6 +122,7 @@ impl RestorePlan {
         }
         log.application.update_state(|state| {
             state.clear_returned_phones();
+            state.assign_record_ids(get_timestamp());
             let others = sources.iter().map(|source| (&source.log, is_discarded(&log, source)));
             for (other, is_listed) in others.chain(backup.iter().map(|backup| (backup, false))) {
                 keep_final_writes(state, &other.application.read_state(), is_listed, &options.secrets);
@@ -166,9 +167,7 @@ fn check_preferred_origin(index: usize, config: &ClusterConfig, logs: &Logs) -> 
 /// Repeats the erasures and the revocations of `other` in `state`, and records its staff tokens.
 /// If the losses of `other` are listed, it also revokes those tokens, as the list says.
 fn keep_final_writes(state: &mut VenueState, other: &VenueState, is_listed: bool, secrets: &CoordinatorSecrets) {
-    let is_revoked = |id: &u64| other.get_revoked_token_ids().contains(id);
-    let mut commands = list_lost_erasures(secrets, state, is_revoked);
-    commands.extend(erasure_tags::list_erasures_without_record_id(secrets, state, is_revoked));
+    let mut commands = list_lost_erasures(secrets, state, |id| other.get_revoked_token_ids().contains(id));
     commands.extend(state.list_token_corrections(other));
     if is_listed {
         commands.push(Command::AddRevocations(state.list_lost_tokens(other).map(|token| token.token_id).collect()));
