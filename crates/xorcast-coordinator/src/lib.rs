@@ -60,4 +60,4 @@ mod threads;
 mod venue;
 
 pub use coordinator::{Coordinator, CoordinatorError, CoordinatorOptions};
-pub use restore::{RestoreOptions, RestorePlan};
+pub use restore::{Completeness, RestoreOptions, RestorePlan};

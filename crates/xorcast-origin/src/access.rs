@@ -61,6 +61,8 @@ struct PolicyState {
     settled_revision: u64,
     /// The later ones, each with the time of its first answer.
     unsettled_revisions: VecDeque<(Instant, u64)>,
+    /// The time of the latest answer that has completed a majority.
+    majority_heard_at: Option<Timestamp>,
 }
 
 impl PolicyState {
@@ -124,6 +126,10 @@ impl AccessControl {
     /// Returns the latest write that the replicas can have confirmed without an archive, as far as this process has heard.
     pub fn get_settled_revision(&self) -> u64 {
         lock_mutex(&self.policy).settled_revision
+    }
+
+    pub fn get_majority_time(&self) -> Option<Timestamp> {
+        lock_mutex(&self.policy).majority_heard_at
     }
 
     /// Returns the phase, or `None` without recent answers from a majority.
@@ -289,6 +295,9 @@ impl AccessControl {
             policy.write_revision = answer.write_revision;
         }
         let has_majority = policy.has_majority(self.config.coordinators.len());
+        if has_majority {
+            policy.majority_heard_at = Some(get_timestamp());
+        }
         self.set_write_revision(if has_majority { policy.write_revision } else { 0 });
         policy.revoked_token_ids.add_ids(answer.revoked_token_ids)
     }

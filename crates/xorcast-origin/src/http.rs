@@ -54,6 +54,7 @@ pub fn build_router(context: Arc<Context>, token: &xorcast_net::Token) -> Router
             token_key,
             disk_fault,
             settled_write_revision: state.access.get_settled_revision(),
+            majority_heard_at: state.access.get_majority_time(),
             archive_fault: state.archive.get_fault(),
             abandoned_logs: state.archive.list_abandoned_logs().iter().map(|path| path.display().to_string()).collect(),
             ..report

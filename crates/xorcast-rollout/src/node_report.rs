@@ -51,9 +51,13 @@ pub struct NodeReport {
     /// Why an origin cannot archive the log.
     #[serde(default)]
     pub archive_fault: Option<String>,
-    /// The latest write that an origin has heard of long enough for the replicas to confirm it without an archive.
+    /// The latest write that a replica has, or that an origin has heard of long enough for the replicas to confirm it
+    /// without an archive.
     #[serde(default)]
     pub settled_write_revision: u64,
+    /// When an origin last had the answers of a majority of the replicas, since its start.
+    #[serde(default)]
+    pub majority_heard_at: Option<Timestamp>,
     /// The files in which an origin keeps log entries that a restore has discarded.
     #[serde(default)]
     pub abandoned_logs: Vec<String>,
@@ -97,6 +101,7 @@ impl NodeReport {
             is_origin_alive: Vec::new(),
             archive_fault: None,
             settled_write_revision: 0,
+            majority_heard_at: None,
             abandoned_logs: Vec::new(),
             applied_log_index: 0,
             log_write_s: 0.0,

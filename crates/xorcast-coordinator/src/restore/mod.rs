@@ -17,6 +17,7 @@ use xorcast_cluster::CoordinatorSecrets;
 use xorcast_config::ClusterConfig;
 use xorcast_control::{Command, StoredConfig, VenueState};
 use xorcast_net::get_timestamp;
+use xorcast_proto::Timestamp;
 use xorcast_raft::{Application, ClusterIdentity, ReplayedLog, check_backup_identity, is_directory_unused};
 
 pub(crate) use self::erasure_tags::{build_tag_command, list_lost_erasures};
@@ -40,12 +41,25 @@ pub struct RestoreOptions {
     pub preferred_origin: Option<usize>,
 }
 
+/// Until when the logs that a restore reads have every confirmed write. Without an origin, all replicas confirm one, and
+/// no archive shows whether they have.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Completeness {
+    /// The restore has read a replica's directory, or it lists the replicas' writes as lost.
+    Known,
+    /// An origin last heard from the replicas at this time, and cannot know whether they have run on.
+    Until(Timestamp),
+    /// No running origin has heard from them, or can tell when it has.
+    Unknown,
+}
+
 /// What a restore would do. Nothing has been written yet.
 pub struct RestorePlan {
     /// One line for each archive, and one for the selected log.
     pub summary: Vec<String>,
     /// The writes that the restore discards, and the archives that can have others.
     pub losses: Vec<String>,
+    pub completeness: Completeness,
     /// The configuration that every replica must have.
     pub config: ClusterConfig,
     is_cluster_running: bool,
@@ -62,7 +76,7 @@ impl RestorePlan {
             let log = backup.insert(ReplayedLog::from_backup(bytes, SharedVenue::default()).await?);
             known_configs.extend(parse_stored_config(log)?);
         }
-        let Sources { mut config, known_configs, logs, settled_write_revision, is_cluster_running } =
+        let Sources { mut config, known_configs, logs, settled_write_revision, majority_heard_at, is_cluster_running } =
             read_sources(&options, known_configs).await?;
         options.secrets.check_keys(&config).map_err(io::Error::other)?;
         if let Some((backup, bytes)) = backup.as_ref().zip(backup_bytes) {
@@ -90,14 +104,17 @@ impl RestorePlan {
         losses.extend(list_losses(selected_log, &config, &sources)?);
         let read_logs = sources.iter().map(|source| &source.log).chain(&backup);
         let read_write_revision = read_logs.map(|log| log.application.read_state().get_write_revision()).max();
+        let mut completeness = Completeness::Known;
         if read_write_revision < Some(settled_write_revision) {
             losses.push(
-                "the latest writes, of which an origin has heard, but which none has archived; name a replica's data \
-                 directory with --replica"
+                "the latest writes, of which a running server knows, but which none has archived; stop the replicas, and \
+                 name a data directory with --replica"
                     .to_owned(),
             );
         } else if options.preferred_origin.is_some() && options.replica_directories.is_empty() {
             losses.push("any write that only the replicas have; name their data directories with --replica".to_owned());
+        } else if options.replica_directories.is_empty() {
+            completeness = majority_heard_at.map_or(Completeness::Unknown, Completeness::Until);
         }
         let (name, log) = match selected_index.map(|index| sources.remove(index)) {
             Some(source) => (source.format_name(), source.log),
@@ -134,7 +151,7 @@ impl RestorePlan {
             }
             state.set_restored_config_revision(read_revision);
         });
-        Ok(Self { summary, losses, config, is_cluster_running, log, statuses })
+        Ok(Self { summary, losses, completeness, config, is_cluster_running, log, statuses })
     }
 
     /// Fails if [`Self::write_directory`] would.

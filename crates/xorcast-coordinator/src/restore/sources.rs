@@ -10,6 +10,7 @@ use xorcast_api::ArchiveTransport;
 use xorcast_archive::{ArchiveStatus, ArchivedLog, Transport, fetch_log, list_abandoned_logs, read_log_file};
 use xorcast_cluster::ClusterSampler;
 use xorcast_config::ClusterConfig;
+use xorcast_proto::Timestamp;
 use xorcast_raft::{ClusterIdentity, ReplayedLog};
 use xorcast_rollout::Survey;
 
@@ -78,8 +79,10 @@ pub struct Sources {
     /// What the logs and the running servers have, of any revision.
     pub known_configs: Vec<ClusterConfig>,
     pub logs: Logs,
-    /// The highest [`xorcast_rollout::NodeReport::settled_write_revision`] of the running origins.
+    /// The highest [`xorcast_rollout::NodeReport::settled_write_revision`] of the running servers.
     pub settled_write_revision: u64,
+    /// The latest [`xorcast_rollout::NodeReport::majority_heard_at`] of the running origins.
+    pub majority_heard_at: Option<Timestamp>,
     /// Some replica is ready, so the archives can still grow.
     pub is_cluster_running: bool,
 }
@@ -110,10 +113,22 @@ pub async fn read_sources(options: &RestoreOptions, mut known_configs: Vec<Clust
             known_configs.extend(parse_stored_config(&source.log)?);
         }
         if !adopt_later_config(&mut config, &known_configs) {
-            let revisions = survey.origins.list_samples().map(|(_, sample)| sample.report.settled_write_revision);
-            let settled_write_revision = revisions.max().unwrap_or_default();
             let is_cluster_running = survey.replicas.has_ready_server();
-            return Ok(Sources { config, known_configs, logs, settled_write_revision, is_cluster_running });
+            // The latest write of a running cluster can be on its way to the archives.
+            let samples =
+                survey.replicas.list_samples().filter(|_| !is_cluster_running).chain(survey.origins.list_samples());
+            let revisions = samples.map(|(_, sample)| sample.report.settled_write_revision);
+            let settled_write_revision = revisions.max().unwrap_or_default();
+            let majority_heard_at =
+                survey.origins.list_samples().filter_map(|(_, sample)| sample.report.majority_heard_at).max();
+            return Ok(Sources {
+                config,
+                known_configs,
+                logs,
+                settled_write_revision,
+                majority_heard_at,
+                is_cluster_running,
+            });
         }
     }
 }

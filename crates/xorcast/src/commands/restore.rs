@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use xorcast_cluster::{CoordinatorSecrets, SecretFile};
 use xorcast_config::{CONFIG_FILE, ClusterConfig};
-use xorcast_coordinator::{RestoreOptions, RestorePlan};
+use xorcast_coordinator::{Completeness, RestoreOptions, RestorePlan};
 use xorcast_net::ConfigFile;
 
 use crate::api_command::block_on;
@@ -49,6 +49,25 @@ fn parse_archive(text: &str) -> Result<(usize, PathBuf), String> {
     Ok((index.into(), if path.is_dir() { xorcast_origin::get_archive_path(&path) } else { path }))
 }
 
+/// Only `plan.losses` need --accept-data-loss. No restore without a replica's directory can exclude the others.
+fn print_losses(plan: &RestorePlan) {
+    const REMEDY: &str = "only a replica's data directory can have it; name one with --replica";
+    let mut losses = plan.losses.clone();
+    if plan.completeness == Completeness::Unknown {
+        losses.push(format!("any write since the origins stopped, if the replicas ran on; {REMEDY}"));
+    }
+    match &losses[..] {
+        [] => println!("No archived write is lost."),
+        losses => println!("The restore loses:\n- {}", losses.join("\n- ")),
+    }
+    if let Completeness::Until(time) = plan.completeness {
+        let time = super::token::format_time(time.0 / 1_000_000);
+        println!(
+            "An origin last heard from a majority of the replicas at {time}. If they took a write after that, {REMEDY}."
+        );
+    }
+}
+
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments {
         file,
@@ -78,10 +97,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let plan = block_on(RestorePlan::create(options))?.with_context(|| format!("cannot restore {source}"))?;
 
     plan.summary.iter().for_each(|line| println!("{line}"));
-    match &plan.losses[..] {
-        [] => println!("No archived write is lost."),
-        losses => println!("The restore loses:\n- {}", losses.join("\n- ")),
-    }
+    print_losses(&plan);
     let Some(data_directory) = data_directory.filter(|_| !dry_run) else { return Ok(()) };
     plan.check_target(&data_directory)?;
     ensure!(

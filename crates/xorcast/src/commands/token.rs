@@ -127,7 +127,7 @@ pub fn run(Arguments { api, action }: Arguments) -> anyhow::Result<()> {
     }
 }
 
-fn format_time(unix_s: u64) -> String {
+pub(super) fn format_time(unix_s: u64) -> String {
     humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_secs(unix_s)).to_string()
 }
 

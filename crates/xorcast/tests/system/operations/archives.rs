@@ -465,7 +465,6 @@ async fn uncommitted_entry_of_a_surviving_replica_is_no_loss() {
 
 /// journal/bugs/restore-loses-confirmed-placement.md. No server that the restore reads has heard of the takedown.
 #[tokio::test]
-#[should_panic(expected = "known bug: a restore omits a write from a time without origins")]
 async fn restore_lists_a_write_that_the_replicas_confirmed_while_all_origins_were_down() {
     let output = run_restore_script(
         r#"
@@ -476,4 +475,21 @@ async fn restore_lists_a_write_that_the_replicas_confirmed_while_all_origins_wer
     .await;
     let is_listed = output.contains("The restore loses:");
     assert!(is_listed, "known bug: a restore omits a write from a time without origins: {output}");
+}
+
+/// journal/bugs/restore-loses-confirmed-placement.md
+#[tokio::test]
+async fn restore_states_how_long_the_origins_have_followed_the_replicas_and_asks_a_running_replica() {
+    run_restore_script(
+        r#"
+        publish_clip foul; wait_for_archives; kill_replicas 0 1 2
+        xorcast restore --dry-run | grep 'An origin last heard from a majority of the replicas at'
+        start_replicas 0 1 2; wait_for_archives; stop_origins 0 1; xorcast clip take-down foul
+        wait_until "! call_api ${replica_urls[0]}/v1/clips | grep foul"
+        kill_replicas 1 2
+        wait_until "call_api ${replica_urls[0]}/v1/node | grep 'is_ready.:false'"
+        expect_error 'which none has archived' eval 'xorcast restore $archive_options --data-directory restored >&2'
+        "#,
+    )
+    .await;
 }
