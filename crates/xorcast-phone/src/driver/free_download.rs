@@ -2,7 +2,7 @@
 //!
 //! An origin decides about each of its responses, but a CDN's authorization lasts minutes. So a phone that knows a reason
 //! for a refusal abandons its transfer, and asks an origin before each further chunk. That knowledge can be outdated, so
-//! the phone refuses nothing itself.
+//! the phone refuses nothing itself, except an offline play of a version that has been taken down.
 
 use std::pin::pin;
 
@@ -10,7 +10,6 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use xorcast_origin_client::fill_objects::ObjectPart;
 use xorcast_origin_client::{FillClient, FillError};
-use xorcast_phone_core::ClipVersion;
 use xorcast_proto::Hash;
 
 use super::Driver;
@@ -22,10 +21,7 @@ pub(super) enum FreeDownload<'a> {
     Fill {
         next_hashes: &'a [Hash],
     },
-    OfflinePlay {
-        clip_id: &'a str,
-        version: &'a ClipVersion,
-    },
+    OfflinePlay,
 }
 
 impl Driver {
@@ -38,7 +34,7 @@ impl Driver {
     ) -> Result<Bytes, FillError> {
         let next_hashes = match download {
             FreeDownload::Fill { next_hashes } => next_hashes,
-            FreeDownload::OfflinePlay { .. } => &[],
+            FreeDownload::OfflinePlay => &[],
         };
         tokio::select! {
             biased;
@@ -65,9 +61,6 @@ impl Driver {
         let is_rejected = find_effective_rejection(&self.status.borrow()).is_some();
         is_rejected
             || *self.is_match_live.borrow()
-            || match download {
-                FreeDownload::Fill { .. } => self.catalog.is_venue_closed(),
-                FreeDownload::OfflinePlay { clip_id, version } => self.catalog.is_taken_down(clip_id, version),
-            }
+            || (matches!(download, FreeDownload::Fill { .. }) && self.catalog.is_venue_closed())
     }
 }

@@ -1,16 +1,20 @@
 //! Takes the pieces that the cache lacks from an origin or its CDN. The origin refuses them during a match.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::StreamExt;
 use tokio::time::{Instant, sleep, timeout};
 use xorcast_coding::hash_encoding;
 use xorcast_origin_client::FillClient;
 use xorcast_origin_client::fill_objects::{ObjectPart, count_object_pieces};
 use xorcast_origin_client::protocol::{MAX_FILL_PARTS, get_max_fill_pieces};
-use xorcast_phone_core::{AcceptedClip, CompletedClip, DownloadError, RequestEvent, SegmentPieces, has_clip_hash};
+use xorcast_phone_core::{
+    AcceptedClip, ClipVersion, CompletedClip, DownloadError, RequestEvent, SegmentPieces, has_clip_hash,
+};
 use xorcast_proto::{Geometry, Hash, ListedClip, PieceIndex, Rendition, SourceBytes};
 
 use super::OfflinePlay;
@@ -53,14 +57,18 @@ impl Driver {
         let accepted = AcceptedClip { clip: version, rendition: Rendition::Original, manifest: signed.clone(), buffer };
         play.publish_progress(|publisher| publisher.publish_offline_acceptance(accepted, confirmation));
 
-        let download = FreeDownload::OfflinePlay { clip_id: &clip.clip_id, version: &version };
         for segment in 0..manifest.list_segments().len() {
             let load_segment = move || assembler.load_segment(segment).map(|pieces| (assembler, pieces));
             let mut state: (_, SegmentPieces) = run_blocking(load_segment).await.map_err(DownloadError::from)?;
             let chunks = split_into_chunks(&state.0.select_source_pieces(&state.1), manifest.geometry);
             let range = manifest.get_segment_range(segment);
             for (index, runs) in chunks.iter().enumerate() {
-                let data = self.download_chunk(&mut client, download, &encoding_hash, runs).await?;
+                let data = tokio::select! {
+                    biased;
+                    // An origin that reaches no replica would continue to serve it.
+                    () = self.wait_for_takedown(&clip.clip_id, &version) => Err(describe_failure("the clip has been taken down")),
+                    result = self.download_chunk(&mut client, &encoding_hash, runs) => result,
+                }?;
                 let indexes =
                     Vec::from_iter(runs.iter().flat_map(|run| &run.object_pieces[run.needed.clone()]).copied());
                 let add_pieces = move || state.0.add_downloaded_pieces(&mut state.1, &indexes, &data).map(|()| state);
@@ -83,6 +91,15 @@ impl Driver {
         Ok(())
     }
 
+    async fn wait_for_takedown(&self, clip_id: &str, version: &ClipVersion) {
+        let mut listing_changes = pin!(self.catalog.watch_changes());
+        while !self.catalog.is_taken_down(clip_id, version) {
+            if listing_changes.next().await.is_none() {
+                std::future::pending().await
+            }
+        }
+    }
+
     pub(super) fn create_offline_client(self: &Arc<Self>) -> Result<FillClient, RequestError> {
         Ok(self.create_fill_client().map_err(describe_failure)?.with_offline_purpose(&self.offline_plays.cdn_backoff))
     }
@@ -91,7 +108,6 @@ impl Driver {
     async fn download_chunk(
         self: &Arc<Self>,
         client: &mut FillClient,
-        download: FreeDownload<'_>,
         encoding_hash: &Hash,
         runs: &[PieceRun],
     ) -> Result<Bytes, RequestError> {
@@ -105,7 +121,7 @@ impl Driver {
             let mut progress = client.watch_progress();
             let repeat_download = async {
                 loop {
-                    let error = match self.download_free_parts(client, &parts, download).await {
+                    let error = match self.download_free_parts(client, &parts, FreeDownload::OfflinePlay).await {
                         Err(error) if !error.is_final() => error,
                         result => return result,
                     };
