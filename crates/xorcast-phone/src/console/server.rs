@@ -233,7 +233,11 @@ async fn forward_events(
         if matches!(event, Event::Completed { .. })
             && let (Ok(clip), Some(gateway)) = (request.wait_for_clip().await, gateway.upgrade())
         {
-            gateway.retain_clip(serial, &clip_id, clip);
+            let is_play = request.state.borrow().is_play;
+            match is_play {
+                true => gateway.retain_play(serial, &clip_id, clip),
+                false => gateway.retain_clip(serial, &clip_id, clip),
+            }
             is_retained = true;
         }
         _ = events.send(event).await;

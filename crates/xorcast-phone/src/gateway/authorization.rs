@@ -13,8 +13,8 @@ use crate::{Catalog, RequestError};
 
 /// `pin` is the one that the URL has selected, if any.
 ///
-/// What the app holds outlasts everything, at its own URL; the console's pin is its hold until a known takedown. Any
-/// other read asks a majority. The gateway's own pin then outlasts a replacement, and a copy without a pin nothing.
+/// What the app holds outlasts everything, at its own URL; the console's pin is its hold, for a request until a known
+/// takedown. Any other read asks a majority. The gateway's own pin then outlasts a replacement, and a copy without a pin nothing.
 pub(super) async fn authorize_read(
     context: &RouteContext,
     key: VersionKey,
@@ -22,8 +22,8 @@ pub(super) async fn authorize_read(
     is_catalog_url: bool,
 ) -> Result<(), HttpError> {
     let is_stream = pin.is_some_and(|pin| matches!(pin.kind, PinKind::Stream(_)));
-    let is_held_by_app =
-        || is_stream || context.registry.is_held_by_app(key) || context.pins.find_pin(PinKind::Retained, key).is_some();
+    let is_retained = || PinKind::RETAINED_KINDS.into_iter().any(|kind| context.pins.find_pin(kind, key).is_some());
+    let is_held_by_app = || is_stream || context.registry.is_held_by_app(key) || is_retained();
     let Some(catalog) = context.source.get_catalog() else { return Ok(()) };
     let is_served = match pin {
         _ if !is_catalog_url && is_held_by_app() => true,
@@ -66,6 +66,31 @@ mod tests {
     use xorcast_proto::{ContentId, Rendition, RequestSerial};
 
     use crate::{ClipVersion, Phone, PhoneOptions};
+
+    /// journal/bugs/plays-around-a-takedown.md
+    #[tokio::test]
+    async fn completed_play_of_the_console_outlasts_a_takedown_until_its_release_but_a_request_does_not() {
+        let directory = tempfile::tempdir().unwrap();
+        let phone = Phone::start(PhoneOptions::new_offline(directory.path())).await.unwrap();
+        let gateway = &phone.driver.gateway;
+        let [request, play] = [0, 1].map(|index| {
+            let (content, media_type) = (ContentId(index.into()), Default::default());
+            let version = ClipVersion { content, version: 1, clip_hash: [index; 32], size_bytes: 1, media_type };
+            let buffer = crate::create_buffer(directory.path(), version.size_bytes).unwrap();
+            let completed = CompletedClip { clip: version, buffer, source_bytes: Default::default() };
+            gateway.get_registry().register_clip(completed, Rendition::Original, None)
+        });
+        let (request_url, play_url) = (request.url.clone(), play.url.clone());
+        gateway.retain_clip(RequestSerial(1), "foul", request);
+        gateway.retain_play(RequestSerial(2), "goal", play);
+        (1..=2).for_each(|serial| gateway.end_retention(RequestSerial(serial)));
+        gateway.pins.apply_takedowns(|_| true);
+        let client = xorcast_net::build_loopback_client();
+        assert_eq!(client.head(&request_url).send().await.unwrap().status(), 404);
+        assert_eq!(client.head(&play_url).send().await.unwrap().status(), 200);
+        assert_eq!(client.delete(&play_url).send().await.unwrap().status(), 204);
+        assert_eq!(client.head(&play_url).send().await.unwrap().status(), 404);
+    }
 
     /// journal/bugs/pin-check-stops-players.md
     #[tokio::test]

@@ -107,9 +107,18 @@ impl Gateway {
     /// Pins a completed clip at its own URL. No limit evicts it before [`Self::end_retention`] or a `DELETE` that names
     /// `serial`.
     pub(crate) fn retain_clip(&self, serial: RequestSerial, clip_id: &str, clip: Clip) {
+        self.pin_completed_clip(PinKind::Retained, serial, clip_id, clip);
+    }
+
+    /// Like [`Self::retain_clip`], for a play, whose pin outlasts a takedown.
+    pub(crate) fn retain_play(&self, serial: RequestSerial, clip_id: &str, clip: Clip) {
+        self.pin_completed_clip(PinKind::RetainedPlay, serial, clip_id, clip);
+    }
+
+    fn pin_completed_clip(&self, kind: PinKind, serial: RequestSerial, clip_id: &str, clip: Clip) {
         let (clip_id, data) = (clip_id.to_owned(), VersionData::Buffer(clip.buffer.clone(), clip.duration));
         self.pins.replace_data(clip.version, &data);
-        let pin = Pin { kind: PinKind::Retained, clip_id, version: clip.version, data };
+        let pin = Pin { kind, clip_id, version: clip.version, data };
         drop(self.pins.acquire_pin_for_request(pin, Some(serial)));
         self.pins.recent_clips.lock().insert(serial, clip);
     }

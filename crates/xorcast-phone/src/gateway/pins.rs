@@ -38,12 +38,20 @@ pub(super) enum PinKind {
     Version,
     /// The console's completed requests for a version. It does not admit the reads of the listed URL.
     Retained,
+    /// The same for its plays. Like the stream that an app of the library holds, it lasts through a takedown.
+    RetainedPlay,
     /// A request of `/streams/{id}` whose response has ended. Like that response, it lasts through a takedown, and its
     /// download does not count as idle. It has the ID that the stream's URL names.
     Stream(u64),
 }
 
 impl PinKind {
+    pub const RETAINED_KINDS: [Self; 2] = [Self::Retained, Self::RetainedPlay];
+
+    pub fn is_retained(self) -> bool {
+        Self::RETAINED_KINDS.contains(&self)
+    }
+
     fn is_stream(self) -> bool {
         matches!(self, Self::Stream(_))
     }
@@ -155,12 +163,12 @@ impl Pins {
         let mut entries = self.entries.lock();
         let is_releasable = |entry: &Entry| {
             let Pin { kind, data, .. } = &*entry.pin;
-            *kind == PinKind::Retained
+            kind.is_retained()
                 && entry.get_expiry().is_some()
                 && entry.released_at + CLIP_RETENTION <= now
                 && data.is_complete()
                 && data.get_buffer().is_some_and(|buffer| buffer.occupies_storage())
-                && !entries.iter().any(|other| other.pin.kind != *kind && other.pin.data.shares_buffer_with(data))
+                && !entries.iter().any(|other| !other.pin.kind.is_retained() && other.pin.data.shares_buffer_with(data))
         };
         entries.iter().position(is_releasable).map(|index| entries.remove(index)).is_some()
     }
@@ -237,7 +245,7 @@ impl Pins {
         self.recent_clips.lock().remove(&serial);
         let (_data, mut entries) = self.lock_entries();
         entries.retain_mut(|Entry { pin, request_serials, .. }| {
-            if pin.kind != PinKind::Retained || !key.matches(&pin.version) {
+            if !pin.kind.is_retained() || !key.matches(&pin.version) {
                 return true;
             }
             request_serials.remove(&serial);
@@ -256,11 +264,17 @@ impl Pins {
                 () = self.insertions.notified() => {}
                 Some(()) = catalog_changes.next() => {}
             }
-            let is_taken_down =
-                |pin: &Pin| catalog.is_some_and(|catalog| catalog.is_taken_down(&pin.clip_id, &pin.version));
-            let (_data, mut entries) = self.lock_entries();
-            entries.retain(|Entry { pin, .. }| pin.kind.is_stream() || !is_taken_down(pin));
+            self.apply_takedowns(|pin| {
+                catalog.is_some_and(|catalog| catalog.is_taken_down(&pin.clip_id, &pin.version))
+            });
         }
+    }
+
+    pub fn apply_takedowns(&self, is_taken_down: impl Fn(&Pin) -> bool) {
+        let (_data, mut entries) = self.lock_entries();
+        entries.retain(|Entry { pin, .. }| {
+            pin.kind.is_stream() || pin.kind == PinKind::RetainedPlay || !is_taken_down(pin)
+        });
     }
 
     /// Applies the timeouts and the limits, which are those of the clips that a phone keeps. Returns the next expiry.

@@ -37,12 +37,12 @@ pub(super) async fn serve_version(
         context.pins.release_pins(key, |kind| match stream_kind {
             Some(stream_kind) => kind == stream_kind,
             None if is_catalog_url => matches!(kind, PinKind::Version | PinKind::Download),
-            None => kind == PinKind::Retained,
+            None => kind.is_retained(),
         });
         return Ok(build_empty_response());
     }
     let find_pin = |kind| context.pins.find_pin(kind, key).filter(|_| kind == PinKind::Version || !is_catalog_url);
-    let pin = stream_kind.into_iter().chain([PinKind::Version, PinKind::Retained]).find_map(find_pin);
+    let pin = stream_kind.into_iter().chain([PinKind::Version]).chain(PinKind::RETAINED_KINDS).find_map(find_pin);
     let reader = match pin {
         Some(pin) => {
             authorize_read(context, key, Some(&pin), is_catalog_url).await?;
