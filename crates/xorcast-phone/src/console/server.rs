@@ -157,7 +157,13 @@ impl Interpreter<'_> {
         Ok(())
     }
 
-    fn add_request(&mut self, tag: RequestTag, ClipRequest(request): ClipRequest, clip_id: String, is_streaming: bool) {
+    fn add_request(
+        &mut self,
+        tag: RequestTag,
+        ClipRequest(request, _): ClipRequest,
+        clip_id: String,
+        is_streaming: bool,
+    ) {
         self.requests.insert(tag, Arc::downgrade(&request));
         let gateway = Arc::downgrade(&self.phone.driver.gateway);
         tokio::spawn(forward_events(tag, request, is_streaming, self.events.clone(), gateway, clip_id));
@@ -224,6 +230,7 @@ async fn forward_events(
     clip_id: String,
 ) {
     let (serial, mut is_retained) = (request.serial, false);
+    let hold = request.owner.create_hold();
     let mut reports = pin!(report_request(tag, request.clone(), is_streaming));
     while let Some(mut event) = reports.next().await {
         if let Event::Accepted { url, .. } | Event::Completed { url, .. } = &mut event {
@@ -242,7 +249,7 @@ async fn forward_events(
         }
         _ = events.send(event).await;
     }
-    drop((request, events));
+    drop((request, hold, events));
     if is_retained {
         tokio::time::sleep(CLIP_RETENTION).await;
         gateway.upgrade().inspect(|gateway| gateway.end_retention(serial));

@@ -109,7 +109,7 @@ impl VersionReader {
         }
         // A download that has replaced `data` can still lack the bytes before the damage.
         if let VersionData::Request(request) = &self.data {
-            request.wait_for_clip().await.map_err(io::Error::other)?;
+            request.wait_for_completion().await.map_err(io::Error::other)?;
         }
         Ok(())
     }

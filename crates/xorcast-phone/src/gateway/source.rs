@@ -117,8 +117,8 @@ impl RouteContext {
         if let Some(request) = requests.get(clip_id).and_then(Weak::upgrade).filter(is_current) {
             return (request, true);
         }
-        let request = self.source.request_clip(clip_id, false).0;
-        request.owner.assign_to_gateway();
+        // The app does not hold it.
+        let ClipRequest(request, _) = self.source.request_clip(clip_id, false);
         requests.insert(clip_id.to_owned(), Arc::downgrade(&request));
         (request, false)
     }

@@ -17,6 +17,7 @@ use super::body::build_streamed_body;
 use super::pins::{OpenPin, Pin, PinKind, Pins};
 use super::response::{HttpError, Response, VALID_HEADERS, start_response};
 use super::source::{ClipSource, RouteContext};
+use crate::ClipRequest;
 use crate::messages::{Event, encode_line};
 use crate::request::VersionData;
 use crate::request_events::report_request;
@@ -94,7 +95,7 @@ pub(super) async fn serve_stream(
         StreamKind::Play => ClipSource::play_clip,
         StreamKind::OfflinePlay => ClipSource::play_offline_clip,
     };
-    let clip_request = open_request(&*context.source, &clip_id, allows_low_rendition).0;
+    let ClipRequest(clip_request, hold) = open_request(&*context.source, &clip_id, allows_low_rendition);
     let version = clip_request.wait_for_acceptance().await?.clip;
     let stream_id = fastrand::u64(..);
     let mut events = Box::pin(report_request(0, clip_request.clone(), true).map(move |mut event| {
@@ -117,7 +118,7 @@ pub(super) async fn serve_stream(
         .add_stream(OpenStream { id: stream_id, is_for_page, pin: Arc::downgrade(&pin), end_sender }, &context.pins);
     let hold_pin = async move {
         _ = end_signal.await;
-        drop(pin);
+        drop((pin, hold));
     };
     let events = stream::iter(accepted).chain(events.chain(stream::pending()).take_until(hold_pin));
     Ok(builder.body(build_streamed_body(events.map(|event| Ok(encode_line(&event))))).expect(VALID_HEADERS))

@@ -7,7 +7,7 @@ use std::time::Duration;
 use xorcast_phone_core::{Buffer, ClipVersion};
 use xorcast_proto::{Rendition, SourceBytes};
 
-use super::owner::Owner;
+use super::owner::AppHold;
 
 /// A whole clip that matches its published hash. Its storage is freed when the last clone is dropped and the phone
 /// no longer offers the clip to peers.
@@ -20,7 +20,8 @@ pub struct Clip {
     pub url: String,
     pub(crate) buffer: Arc<dyn Buffer>,
     pub(crate) duration: Option<Duration>,
-    pub(super) _owner: Arc<Owner>,
+    /// `None` in the state of its request, which the gateway's readers share.
+    pub(super) _hold: Option<AppHold>,
 }
 
 impl Clip {

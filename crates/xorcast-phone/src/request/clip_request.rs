@@ -6,13 +6,14 @@ use xorcast_phone_core::ClipVersion;
 
 use super::clip::Clip;
 use super::handle::RequestHandle;
+use super::owner::AppHold;
 use super::stream::ClipStream;
 use crate::error::RequestError;
 
 /// An open or ended request. Dropping it cancels the request, unless a [`ClipStream`] of it exists.
 #[derive(Debug)]
 #[must_use = "dropping a request cancels it"]
-pub struct ClipRequest(pub(crate) Arc<RequestHandle>);
+pub struct ClipRequest(pub(crate) Arc<RequestHandle>, pub(crate) AppHold);
 
 impl ClipRequest {
     /// Waits for the admission decision, which takes at most 3 s.

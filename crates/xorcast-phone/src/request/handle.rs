@@ -117,8 +117,14 @@ impl RequestHandle {
             .await
     }
 
-    pub async fn wait_for_clip(&self) -> Result<Clip, RequestError> {
+    pub async fn wait_for_completion(&self) -> Result<Clip, RequestError> {
         self.wait_for_state(|state| state.result.clone()).await
+    }
+
+    /// Like [`Self::wait_for_completion`], for the app, which holds the result.
+    pub async fn wait_for_clip(&self) -> Result<Clip, RequestError> {
+        let clip = self.wait_for_completion().await?;
+        Ok(Clip { _hold: Some(self.owner.create_hold()), ..clip })
     }
 
     /// Waits until the first byte of `range`, which lies in the clip, is verified, and returns up to `max_bytes` of it.
@@ -155,7 +161,9 @@ impl RequestHandle {
             Err(_) => {}
         }
         // An open download finds the damage in its check of the whole clip, and completes in a new buffer.
-        Ok(read_buffer(self.wait_for_clip().await?.buffer, range, max_bytes).await.map_err(DownloadError::from)?)
+        Ok(read_buffer(self.wait_for_completion().await?.buffer, range, max_bytes)
+            .await
+            .map_err(DownloadError::from)?)
     }
 
     pub fn pause_play(&self) {

@@ -1,20 +1,27 @@
-//! For whom a request and its completed clip are held.
+//! Whether the app still holds a request or its completed clip. A player's open read keeps the bytes, but is no hold.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::Arc;
 
-/// Shared by a request and the clones of its [`super::Clip`], but not by the copy that the phone offers to peers.
-/// It is the app unless the gateway has made the request for a URL.
+/// Shared by a request and its completed clip, but not by the copy that the phone offers to peers.
 #[derive(Debug, Default)]
 pub(crate) struct Owner {
-    is_gateway: AtomicBool,
+    /// Each [`AppHold`] has a further reference.
+    holds: Arc<()>,
+}
+
+/// Part of each value through which the app holds a request or a clip.
+#[derive(Clone, Debug)]
+pub(crate) struct AppHold {
+    _reference: Arc<()>,
+    _owner: Arc<Owner>,
 }
 
 impl Owner {
-    pub fn assign_to_gateway(&self) {
-        self.is_gateway.store(true, Ordering::Relaxed);
+    pub fn create_hold(self: &Arc<Self>) -> AppHold {
+        AppHold { _reference: self.holds.clone(), _owner: self.clone() }
     }
 
     pub fn is_app(&self) -> bool {
-        !self.is_gateway.load(Ordering::Relaxed)
+        Arc::strong_count(&self.holds) > 1
     }
 }

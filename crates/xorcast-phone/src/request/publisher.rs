@@ -37,7 +37,8 @@ impl RequestPublisher {
             control,
         });
         registry.register_request(&request);
-        (Self { state: sender, registry, owner }, ClipRequest(request))
+        let hold = owner.create_hold();
+        (Self { state: sender, registry, owner }, ClipRequest(request, hold))
     }
 
     /// Returns whether the request has ended.

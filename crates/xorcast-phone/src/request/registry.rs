@@ -120,7 +120,8 @@ impl Registry {
 
     /// The gateway serves the clip at its `url` for as long as the result exists.
     pub fn register_clip(&self, clip: CompletedClip, rendition: Rendition, duration: Option<Duration>) -> Clip {
-        self.register_owned_clip(clip, rendition, duration, Arc::default())
+        let owner = Arc::<Owner>::default();
+        Clip { _hold: Some(owner.create_hold()), ..self.register_owned_clip(clip, rendition, duration, owner.clone()) }
     }
 
     pub(super) fn register_owned_clip(
@@ -146,7 +147,7 @@ impl Registry {
             url: format_version_url(&self.gateway_url, &version),
             buffer,
             duration,
-            _owner: owner,
+            _hold: None,
         }
     }
 
@@ -160,7 +161,7 @@ impl Registry {
         !self.list_completed_clips(VersionKey { clip_hash, content: None }).is_empty()
     }
 
-    /// Returns whether the app holds an accepted request or a completed clip of the version, or a player still reads one.
+    /// Returns whether the app holds an accepted request or a completed clip of the version.
     pub(crate) fn is_held_by_app(&self, key: VersionKey) -> bool {
         let is_app_request = |(_, data): &(ClipVersion, VersionData)| {
             matches!(data, VersionData::Request(request) if request.owner.is_app()) && data.get_error().is_none()

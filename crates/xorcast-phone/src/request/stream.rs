@@ -8,6 +8,7 @@ use xorcast_proto::Rendition;
 
 use super::clip::Clip;
 use super::handle::RequestHandle;
+use super::owner::AppHold;
 use crate::Confirmation;
 use crate::error::RequestError;
 use crate::urls::format_version_url;
@@ -24,6 +25,7 @@ pub struct ClipStream {
     /// `None` unless this is an offline play, whose version may not be the current one.
     pub confirmation: Option<Confirmation>,
     request: Arc<RequestHandle>,
+    _hold: AppHold,
 }
 
 impl ClipStream {
@@ -32,7 +34,7 @@ impl ClipStream {
         let AcceptedClip { clip: version, rendition, .. } = request.wait_for_acceptance().await?;
         let url = format_version_url(&request.gateway_url, &version);
         let confirmation = request.state.borrow().confirmation;
-        Ok(Self { version, rendition, url, confirmation, request: request.clone() })
+        Ok(Self { version, rendition, url, confirmation, request: request.clone(), _hold: request.owner.create_hold() })
     }
 
     /// Waits until the byte at `offset` is verified, and returns up to `max_bytes` from there on. The result is empty
