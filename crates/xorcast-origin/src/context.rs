@@ -12,6 +12,7 @@ use crate::disk_monitor::DiskMonitor;
 use crate::library::Library;
 use crate::metrics::Metrics;
 use crate::pacer::PacerHandle;
+use crate::stored_catalog::StoredCatalog;
 use crate::surveyor::Surveyor;
 
 pub struct Context {
@@ -26,6 +27,7 @@ pub struct Context {
     pub library: Arc<Library>,
     pub collector: GarbageCollector,
     pub surveyor: Surveyor,
+    pub stored_catalog: StoredCatalog,
     pub disk_monitor: DiskMonitor,
     pub pacer: PacerHandle,
     /// Upper bound on the bytes that this origin sends to open a fetch connection.

@@ -44,6 +44,7 @@ mod serving;
 mod state_file;
 mod store;
 mod store_error;
+mod stored_catalog;
 mod stripes;
 mod survey;
 mod surveyor;

@@ -16,7 +16,9 @@ use xorcast_proto::cbor::encode_cbor;
 use crate::codeword::Purpose;
 use crate::context::Context;
 use crate::http_error::HttpError;
-use crate::serving::{DownloadPurpose, authorize_download, build_unknown_catalog_error, build_withdrawal_error};
+use crate::serving::{
+    DownloadPurpose, authorize_download, build_unknown_catalog_error, build_withdrawal_error, get_offline_catalog,
+};
 
 /// After this long, the origin uses its last catalog.
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(1);
@@ -30,7 +32,8 @@ pub fn get_download_purpose(headers: &HeaderMap) -> DownloadPurpose {
 }
 
 pub fn require_no_match(context: &Context) -> Result<(), HttpError> {
-    match context.access.get_last_phase().ok_or_else(HttpError::for_unknown_phase)? {
+    let get_stored_phase = || context.stored_catalog.get_previous().map(|(phase, _)| phase);
+    match context.access.get_last_phase().or_else(get_stored_phase).ok_or_else(HttpError::for_unknown_phase)? {
         Phase::Live => Err(HttpError::new(StatusCode::FORBIDDEN, "a download needs an admission during a match")),
         Phase::Placement | Phase::Closed => Ok(()),
     }
@@ -47,7 +50,7 @@ pub async fn get_manifest(
     if context.access.get_phase().is_some() {
         _ = tokio::time::timeout(CATALOG_TIMEOUT, context.surveyor.read_current_catalog()).await;
     }
-    let catalog = context.surveyor.get_catalog(Duration::MAX).ok_or_else(build_unknown_catalog_error)?;
+    let catalog = get_offline_catalog(&context, Duration::MAX).ok_or_else(build_unknown_catalog_error)?;
     let clip = catalog.clips.iter().find(|clip| clip.content == ContentId(content));
     let encoding_hash = clip.ok_or_else(build_withdrawal_error)?.encoding_hash;
     authorize_download(&context, DownloadPurpose::OfflinePlay, &encoding_hash).await?;

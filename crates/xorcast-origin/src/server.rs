@@ -27,6 +27,7 @@ use crate::metrics::Metrics;
 use crate::pacer::Pacer;
 use crate::store::Store;
 use crate::store_error::StoreError;
+use crate::stored_catalog::StoredCatalog;
 use crate::survey::survey_store;
 use crate::surveyor::Surveyor;
 use crate::verification_mark::{read_mark, store_marks};
@@ -133,6 +134,7 @@ impl OriginServer {
             access,
             archive,
             surveyor: Surveyor::default(),
+            stored_catalog: StoredCatalog::load(&data_directory),
             library,
             metrics,
         });

@@ -52,7 +52,10 @@ pub async fn authorize_download(
         catalog.list_clips_with_hash(encoding_hash).any(is_available)
             || purpose == DownloadPurpose::OfflinePlay && successors.any(is_available)
     };
-    let mut catalog = context.surveyor.get_catalog(max_age);
+    let mut catalog = match purpose {
+        DownloadPurpose::Fill => context.surveyor.get_catalog(max_age),
+        DownloadPurpose::OfflinePlay => get_offline_catalog(context, max_age),
+    };
     let needs_current_catalog = match &catalog {
         // The publication of a stored file, or the end of its embargo, can be newer than the catalog.
         Some(catalog) => !is_served(catalog) && is_stored(context, *encoding_hash).await,
@@ -66,6 +69,14 @@ pub async fn authorize_download(
         Some(_) => Err(build_withdrawal_error()),
         None => Err(build_unknown_catalog_error()),
     }
+}
+
+/// Without a majority of the replicas, the catalog of an offline play can be from before the origin's start.
+pub fn get_offline_catalog(context: &Context, max_age: Duration) -> Option<Catalog> {
+    context.surveyor.get_catalog(max_age).or_else(|| {
+        let (_, catalog) = context.stored_catalog.get_previous().filter(|_| context.access.get_phase().is_none())?;
+        (catalog.requested_at.elapsed() <= max_age).then_some(catalog)
+    })
 }
 
 async fn is_stored(context: &Context, encoding_hash: Hash) -> bool {

@@ -21,7 +21,11 @@ const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
 const MIN_SURVEY_INTERVAL: Duration = Duration::from_millis(50);
 
 pub async fn follow_catalog(context: Arc<Context>, api: ApiClient) {
-    tokio::join!(read_catalogs(&context, api), limit_catalog_wait(&context.surveyor));
+    tokio::join!(
+        read_catalogs(&context, api),
+        limit_catalog_wait(&context.surveyor),
+        context.stored_catalog.save_changes()
+    );
 }
 
 async fn limit_catalog_wait(surveyor: &Surveyor) {
@@ -31,7 +35,7 @@ async fn limit_catalog_wait(surveyor: &Surveyor) {
 }
 
 /// A read has no timeout of its own: `api` leaves a replica that is unresponsive or has no majority.
-async fn read_catalogs(Context { surveyor, library, .. }: &Context, api: ApiClient) {
+async fn read_catalogs(Context { surveyor, library, access, stored_catalog, .. }: &Context, api: ApiClient) {
     let mut is_failing = false;
     loop {
         let requested_at = Instant::now();
@@ -40,7 +44,9 @@ async fn read_catalogs(Context { surveyor, library, .. }: &Context, api: ApiClie
                 is_failing = false;
                 clips.sort_by(|a, b| b.forecast_weight.total_cmp(&a.forecast_weight).then(b.content.cmp(&a.content)));
                 let next_content = *surveyor.next_content.borrow();
-                surveyor.set_catalog(Catalog::new(clips, requested_at, next_content));
+                let catalog = Catalog::new(clips, requested_at, next_content);
+                surveyor.set_catalog(catalog.clone());
+                stored_catalog.record_catalog(access.get_last_phase(), &catalog);
                 library.inventory.change_signal.notify_one();
                 _ = timeout(CATALOG_INTERVAL, surveyor.publication_signal.notified()).await;
             }
