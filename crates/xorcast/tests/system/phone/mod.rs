@@ -16,6 +16,7 @@ mod revocation;
 mod stale_replica;
 mod storage_recovery;
 mod streams;
+mod takedowns;
 
 use std::time::Duration;
 
