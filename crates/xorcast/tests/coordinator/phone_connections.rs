@@ -129,3 +129,63 @@ async fn proof_matches_the_origins_pieces_whether_or_not_it_is_urgent() -> Resul
     };
     timeout(TIMEOUT, receive_proof).await?
 }
+
+/// See journal/bugs/expired-token-ends-resumption.md.
+#[tokio::test]
+async fn expired_token_with_grace_gets_takedowns_but_no_listing_assignment_or_unproven_booking() -> Result<()> {
+    use xorcast_proto::{CatalogMessage, CatalogRequest, PlayRequest, RequestSerial, ResumedPlay};
+
+    let cluster = start_cluster(1).await?;
+    publish_catalog(&cluster, 1).await?;
+    let config = xorcast_config::ClusterConfig { emulate_control_rtt: false, ..cluster.setup.config.clone() };
+    let connect_with_grace = async |claims| {
+        let token = Token::issue(claims, &cluster.setup.coordinator.token_key);
+        let connector = xorcast_net::Connector::for_phone(&config, xorcast_config::ServerRole::Coordinator, token);
+        connector.unwrap().with_grace(true).connect(&config.coordinators[0].phone_address, 1 << 20).await
+    };
+    let claims = Claims::new(Scope::Phone(PHONE), Duration::ZERO);
+    let (mut reader, mut writer) = connect_with_grace(claims).await?;
+    let resumed =
+        ResumedPlay { content: ContentId(0), encoding_hash: [0; 32], deficits: Default::default(), acceptance: None };
+    let play = Some(Box::new(PlayRequest { position: Duration::ZERO, resumed: Some(resumed) }));
+    let (serial, clip_id) = (RequestSerial(1), "0".to_owned());
+    for message in [
+        PhoneMessage::Enrol { ticket_cell: CellId(0), quota_bytes: 1 << 20, options: Default::default() },
+        PhoneMessage::Catalog(CatalogRequest::CommittedSummary { query_id: 1 }),
+        PhoneMessage::Request {
+            serial,
+            clip_id,
+            allows_low_rendition: true,
+            age: Duration::ZERO,
+            intact_pieces: None,
+            play,
+        },
+        PhoneMessage::Catalog(CatalogRequest::KnownClipId {
+            query_id: 2,
+            clip_id_hash: xorcast_coding::hash_bytes(b"0"),
+        }),
+    ] {
+        writer.send(&message).await?;
+    }
+    let mut is_refused = false;
+    loop {
+        match timeout(TIMEOUT, reader.receive()).await?? {
+            CoordinatorMessage::Refused { .. } => is_refused = true,
+            CoordinatorMessage::Catalog(message) => match *message {
+                CatalogMessage::KnownClipId { query_id: 2, .. } => break,
+                message => assert!(!matches!(message, CatalogMessage::CommittedSummary { .. })),
+            },
+            _ => {}
+        }
+    }
+    assert!(is_refused);
+    assert_eq!(cluster.operator.api.get_status().await?.enrolled_phone_count, 0);
+
+    let expires_at = claims.expires_at - xorcast_proto::timing::TOKEN_GRACE_PERIOD - Duration::from_secs(3600);
+    let late_result = connect_with_grace(Claims { expires_at, ..claims }).await;
+    assert!(matches!(late_result, Err(ConnectError::Rejected(Rejection::Token(TokenError::Expired)))));
+    cluster.operator.api.revoke_token(claims.id).await?;
+    let revoked_result = connect_with_grace(claims).await;
+    assert!(matches!(revoked_result, Err(ConnectError::Rejected(Rejection::Token(TokenError::Revoked)))));
+    Ok(())
+}
