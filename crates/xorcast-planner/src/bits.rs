@@ -2,9 +2,12 @@
 //!
 //! Every set is a whole number of blocks, so that its loops need no scalar remainder.
 
+use arrayvec::ArrayVec;
+
 /// One cache line, and the widest vector register.
 pub const BLOCK_WORDS: usize = 8;
 type Block = [u64; BLOCK_WORDS];
+const PREFETCHED_ROW_COUNT: usize = 64;
 
 pub fn count_words(bit_count: usize) -> usize {
     bit_count.div_ceil(64).next_multiple_of(BLOCK_WORDS)
@@ -113,6 +116,18 @@ fn store_common_bits<const N: usize>(target: &mut Vec<u64>, sets: [&[u64]; N]) -
     count_common_bits(sets, |index, block| target[index] = block)
 }
 
+/// Adds `rows` of `matrix` to `target`, one block at a time, which stays in a register.
+#[inline(always)]
+fn unite_rows(target: &mut [u64], matrix: &BitMatrix, rows: &[usize]) {
+    for (index, block) in target.as_chunks_mut().0.iter_mut().enumerate() {
+        let mut union = *block;
+        for &row in rows {
+            union = combine_blocks(union, get_blocks(matrix.get_row(row))[index], |left, right| left | right);
+        }
+        *block = union;
+    }
+}
+
 /// Returns one bit for each word of `block` that is not 0.
 #[inline(always)]
 fn find_nonzero_words(block: Block) -> u8 {
@@ -156,21 +171,27 @@ pub fn is_empty(words: &[u64]) -> bool {
     !has_common_bit([words])
 }
 
-/// Starts to load `values` into the processor's cache. A cell's sets have left it between two rounds, and a loop that
+/// Starts to load `value` into the processor's cache. A cell's sets have left it between two rounds, and a loop that
 /// prefetches those of its next iterations waits for their misses together.
 #[inline(always)]
-pub fn prefetch<T>(values: &[T]) {
+pub fn prefetch<T: ?Sized>(value: &T) {
     #[cfg(target_arch = "x86_64")]
-    for block in values.chunks(size_of::<Block>() / size_of::<T>()) {
+    {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        #[expect(unsafe_code)]
-        // SAFETY: every x86-64 processor has SSE, and the instruction accepts any address.
-        unsafe {
-            _mm_prefetch::<_MM_HINT_T0>(block.as_ptr().cast());
+        let start = std::ptr::from_ref(value).cast::<i8>();
+        let (mut line, end) =
+            (start.map_addr(|address| address & !(size_of::<Block>() - 1)), start.addr() + size_of_val(value));
+        while line.addr() < end {
+            #[expect(unsafe_code, reason = "the standard library has no safe prefetch")]
+            // SAFETY: every x86-64 processor has SSE, and the instruction accepts any address.
+            unsafe {
+                _mm_prefetch::<_MM_HINT_T0>(line);
+            }
+            line = line.wrapping_add(size_of::<Block>());
         }
     }
     #[cfg(not(target_arch = "x86_64"))]
-    let _ = values;
+    let _ = value;
 }
 
 /// Replaces the contents of `target` with `source`.
@@ -288,6 +309,8 @@ vectorize! {
     pub fn assign_row_union(target: &mut Vec<u64>, matrix: &BitMatrix, rows: &[u64]) {
         target.clear();
         target.resize(matrix.row_words, 0);
+        // Each row is a cache miss. A batch of them is prefetched before the first one is read.
+        let mut batch = ArrayVec::<usize, PREFETCHED_ROW_COUNT>::new();
         // `rows` is sparse, so a branch for each word would be mispredicted often.
         for (chunk_index, words) in rows.chunks(64).enumerate() {
             let mut nonzero_words = 0;
@@ -297,10 +320,17 @@ vectorize! {
             while let Some(word_index) = pop_bit(&mut nonzero_words) {
                 let mut word = words[word_index];
                 while let Some(bit) = pop_bit(&mut word) {
-                    unite(target, matrix.get_row((chunk_index * 64 + word_index) * 64 + bit));
+                    let row = (chunk_index * 64 + word_index) * 64 + bit;
+                    prefetch(matrix.get_row(row));
+                    batch.push(row);
+                    if batch.is_full() {
+                        unite_rows(target, matrix, &batch);
+                        batch.clear();
+                    }
                 }
             }
         }
+        unite_rows(target, matrix, &batch);
     }
 }
 

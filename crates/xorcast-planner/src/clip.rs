@@ -254,13 +254,13 @@ impl Clip {
     }
 
     pub fn prefetch_source(&self, slot: PhoneSlot) {
-        bits::prefetch(self.sources.get(slot..=slot).unwrap_or_default());
+        self.sources.get(slot).into_iter().for_each(bits::prefetch);
     }
 
     /// Prefetches what each [`Self::refresh_availability`] reads.
     pub fn prefetch_phone_sets(&self) {
-        bits::prefetch(&self.indexed_phones);
-        bits::prefetch(&self.uncached_holders);
+        bits::prefetch(&self.indexed_phones[..]);
+        bits::prefetch(&self.uncached_holders[..]);
     }
 
     /// Reloads one phone. Returns whether its record or its completed copy had changed.

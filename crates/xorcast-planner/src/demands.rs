@@ -197,15 +197,14 @@ impl Cell {
         demands
     }
 
-    /// Prefetches the sets from which the supply of each incomplete segment is counted. A round reads them too.
+    /// Prefetches the requesters, and the sets from which each incomplete segment's supply is counted. A round reads them too.
     fn prefetch_supplies(&self) {
         for (_, request) in &self.requests {
             let clip = &self.clips[request.clip];
-            // The sets are not aligned to cache lines.
-            let prefetch_set = |set: &[u64]| bits::prefetch(&set[..set.len().min(clip.available.len() + 1)]);
-            prefetch_set(&request.unsent);
-            prefetch_set(&clip.available);
-            prefetch_set(request.withdrawn_pieces.as_deref().unwrap_or_default());
+            bits::prefetch(&self.phones[request.phone]);
+            bits::prefetch(&request.unsent[..clip.available.len()]);
+            bits::prefetch(&clip.available[..]);
+            request.withdrawn_pieces.as_deref().into_iter().for_each(bits::prefetch);
             for (segment, _) in request.segments.iter().enumerate().filter(|(_, state)| state.reported_deficit > 0) {
                 bits::prefetch(&clip.segments.get_mask(segment)[..clip.available.len()]);
             }
