@@ -88,8 +88,7 @@ impl OpenRequests {
         }
         let acceptance = &mut self.active_requests.get_mut(&id).expect("the request is active").accepted.acceptance;
         // `xorcast peering off` waits for the open requests and those of the planners, and cannot know of any other.
-        let has_peering =
-            acceptance.payload.has_peering && (context.state.is_peering_enabled() || context.state.is_request_open(id));
+        let has_peering = acceptance.payload.has_peering && context.state.can_keep_peering(id);
         let is_released = context.state.get_reservation(id).is_some_and(|known| known.is_released(context.now));
         let spec = RequestSpec {
             has_peering,

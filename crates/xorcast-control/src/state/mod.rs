@@ -77,6 +77,9 @@ struct OpenRequest {
     booking: Option<Booking>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     play: Option<PlayTerms>,
+    /// It has been reopened while peering was off, so `xorcast peering off` can have returned without it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_lost_peering: bool,
 }
 
 impl OpenRequest {
@@ -255,8 +258,13 @@ impl VenueState {
                 let is_resumed = play.is_some_and(|play| play.is_resumed);
                 return Ok(match self.check_admission(clip_id, content, is_resumed, requested_at, deadline) {
                     Ok(content) => {
-                        let open_request =
-                            OpenRequest { content, deadline, booking, play: play.map(|play| play.terms) };
+                        let open_request = OpenRequest {
+                            content,
+                            deadline,
+                            booking,
+                            play: play.map(|play| play.terms),
+                            has_lost_peering: false,
+                        };
                         self.admit_request(request, open_request, channel_booking.as_deref())
                     }
                     Err(response) => *response,

@@ -5,14 +5,15 @@ use std::time::Duration;
 use xorcast_proto::{ContentId, RequestId, Timestamp};
 
 use super::{OpenRequest, VenueState};
-use crate::Phase;
+use crate::{CommandLevel, Phase};
 
 /// A closed match reopens requests for this long. A phone could otherwise keep it from ending by feigning suspensions.
 const MAX_REOPENING_DURATION: Duration = Duration::from_secs(600);
 
 impl VenueState {
-    pub(crate) fn is_request_open(&self, id: RequestId) -> bool {
-        self.open_requests.contains_key(&id)
+    /// Returns whether a request that has been accepted with peering may still use the radio.
+    pub(crate) fn can_keep_peering(&self, id: RequestId) -> bool {
+        self.is_peering_enabled || self.open_requests.get(&id).is_some_and(|request| !request.has_lost_peering)
     }
 
     /// A play counts with its first deadline, which follows its acceptance as a request's does.
@@ -39,6 +40,7 @@ impl VenueState {
                 deadline: now,
                 booking: None,
                 play: None,
+                has_lost_peering: !self.is_peering_enabled && self.command_level >= CommandLevel::VERSION_0_6,
             });
             request.deadline = request.deadline.max(now - request.get_span());
         }
