@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use xorcast_proto::Timestamp;
 
+use crate::batch_group::BatchGroup;
 use crate::election::LEADER_LEASE;
 use crate::runtime::get_timestamp;
 use crate::storage::{LogStore, Raft};
@@ -27,13 +28,14 @@ pub struct BatchOffer {
 
 pub struct Appender {
     log_store: LogStore,
+    group: BatchGroup,
     /// The proposer IDs and serials of the uncommitted batches, which may not have reached `log_store` yet.
     pending_batches: Arc<Mutex<FxHashSet<(u64, u64)>>>,
 }
 
 impl Appender {
     pub fn new(log_store: LogStore) -> Self {
-        Self { log_store, pending_batches: Arc::default() }
+        Self { log_store, group: BatchGroup::default(), pending_batches: Arc::default() }
     }
 
     /// After a success, the batch commits unless the leader changes.
@@ -43,6 +45,7 @@ impl Appender {
     /// proposer would take a round trip, and arrive in the next lapse.
     pub async fn append_batch<A: Application>(&self, raft: &Raft<A>, offer: BatchOffer) -> io::Result<()> {
         let received_at = Instant::now();
+        self.group.wait_for_group(offer.batch.proposer_id).await;
         loop {
             match self.write_batch(raft, offer.clone()).await {
                 Err(_) if raft.is_leader() && received_at.elapsed() < LEADER_LEASE => sleep(RETRY_INTERVAL).await,

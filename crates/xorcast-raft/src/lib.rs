@@ -9,6 +9,7 @@
 
 mod appender;
 mod backlog;
+mod batch_group;
 mod commit_delay;
 mod compaction;
 mod confirmation;

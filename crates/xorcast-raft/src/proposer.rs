@@ -1,7 +1,8 @@
 //! Batches this replica's commands and offers each batch to every new leader until it is applied locally.
 //!
 //! One batch is in flight, so commands are applied in the order of [`crate::backlog`], and batches grow with the load.
-//! A batch costs every replica packets, wakeups and a sync, whatever its size, so batches start a minimum interval apart.
+//! A batch costs every replica packets, wakeups and a sync, whatever its size, so batches start a minimum interval apart,
+//! and together with those of the other replicas ([`crate::batch_group`]).
 //! A response comes from this replica's own state machine, so the submitter then reads its own write.
 //! Commands expire, so one that failed during an outage cannot override later ones when the outage ends.
 
@@ -15,10 +16,11 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 use xorcast_archive::encode_record;
-use xorcast_proto::ReplicaIndex;
+use xorcast_proto::{ReplicaIndex, Timestamp};
 
 use crate::appender::{Appender, BatchOffer, RETRY_INTERVAL};
 use crate::backlog::{Backlog, MIN_BATCH_INTERVAL, Priority, Proposal, QueuedProposal};
+use crate::batch_group::{BUSY_DURATION, align_batch_start};
 use crate::commit_delay::CommitDelay;
 use crate::network::{RaftNetwork, Request};
 use crate::runtime::{generate_random_u64, get_timestamp};
@@ -95,21 +97,30 @@ impl<A: Application> Proposer<A> {
 
 impl<A: Application> ProposalQueue<A> {
     /// Returns the proposals of the batch after the one that started at `previous_start`, or `None` if the queue has closed.
-    async fn receive_batch(&mut self, previous_start: Option<Instant>) -> Option<Vec<Proposal<A::Response>>> {
+    async fn receive_batch(&mut self, previous_start: Option<Timestamp>) -> Option<Vec<Proposal<A::Response>>> {
+        let idle_at = Instant::now() + BUSY_DURATION;
         loop {
             self.update_backlog();
             let Some(interval) = self.backlog.get_batch_interval() else {
                 self.backlog.add_proposal(self.receiver.recv().await?);
                 continue;
             };
-            let Some(start) = previous_start.map(|time| time + interval).filter(|&time| Instant::now() < time) else {
+            let (previous_start, now) =
+                (previous_start.filter(|_| !interval.is_zero() && Instant::now() < idle_at), get_timestamp());
+            let delay = previous_start.map_or(Duration::ZERO, |time| align_batch_start(now, time, interval) - now);
+            if delay.is_zero() {
                 return Some(self.backlog.take_batch());
-            };
+            }
             // Once a command is urgent, further ones need not wake this task.
             if interval == MIN_BATCH_INTERVAL {
-                tokio::time::sleep_until(start).await;
-            } else if let Ok(proposal) = tokio::time::timeout_at(start, self.receiver.recv()).await {
+                tokio::time::sleep(delay.min(interval)).await;
+            } else if let Ok(proposal) = tokio::time::timeout(delay.min(interval), self.receiver.recv()).await {
                 self.backlog.add_proposal(proposal?);
+                continue;
+            }
+            self.update_backlog();
+            if self.backlog.get_batch_interval().is_some() {
+                return Some(self.backlog.take_batch());
             }
         }
     }
@@ -141,7 +152,7 @@ impl<A: Application> ProposalQueue<A> {
         let (mut serial, mut started_at) = (0, None);
         while let Some(proposals) = self.receive_batch(started_at).await {
             let start = Instant::now();
-            (serial, started_at) = (serial + 1, Some(start));
+            (serial, started_at) = (serial + 1, Some(get_timestamp()));
             let mut batch = Batch { proposer_id, serial, commands: Vec::new(), format_version: FORMAT_VERSION };
             let (mut completions, mut barriers) = (Vec::new(), Vec::new());
             for proposal in proposals {
