@@ -13,6 +13,7 @@ mod protocol;
 mod storage;
 #[cfg(test)]
 mod tests;
+mod update_encoding;
 
 pub use archive::Archive;
 pub use database::{DATABASE_FILE, list_abandoned_logs, read_log_file};
@@ -21,6 +22,7 @@ pub use generation::Generation;
 pub use log_position::LogPosition;
 pub use protocol::{
     ArchiveRequest, ArchiveStatus, ArchivedLog, LogUpdate, PULL_HOLD_TIME, PullRequest, STALL_TIMEOUT, Transport,
-    decode_record, encode_record, encode_update, fetch_log, fetch_status, raise_timeline,
+    decode_record, encode_record, fetch_log, fetch_status, raise_timeline,
 };
 pub use storage::{ArchiveStorage, Change};
+pub use update_encoding::encode_update;

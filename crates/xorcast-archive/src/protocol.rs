@@ -67,28 +67,14 @@ pub struct PullRequest {
 
 /// The leader's log from the position of a [`PullRequest`] on. An archive stores all of it or nothing.
 #[derive(Serialize, Deserialize)]
-pub struct LogUpdate {
+pub struct LogUpdate<E = Vec<(u64, Bytes)>> {
     pub generation: Generation,
     pub timeline: u64,
     pub position: LogPosition,
-    /// They follow the archive's position, or else `snapshot`.
-    pub entries: Vec<(u64, Bytes)>,
-    /// A snapshot that is later than the archive's, and its index. [`encode_update`] needs it to be the last field.
+    /// A snapshot that is later than the archive's, and its index.
     pub snapshot: Option<(u64, Bytes)>,
-}
-
-/// Returns parts whose concatenation is the record of `update`. The snapshot is a part of its own, and is not copied.
-pub fn encode_update(mut update: Option<LogUpdate>) -> Vec<Bytes> {
-    /// In CBOR, it begins a byte string whose length follows in 8 bytes.
-    const LONG_BYTE_STRING: u8 = 0x5b;
-    let Some((_, snapshot)) = update.as_mut().and_then(|update| update.snapshot.as_mut()) else {
-        return vec![encode_record(&update)];
-    };
-    let snapshot = std::mem::take(snapshot);
-    // Its last byte is the empty byte string.
-    let record = encode_record(&update);
-    let header = [&[LONG_BYTE_STRING][..], &(snapshot.len() as u64).to_be_bytes()].concat();
-    vec![record.slice(..record.len() - 1), header.into(), snapshot]
+    /// They follow the archive's position, or else `snapshot`.
+    pub entries: E,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -145,26 +131,4 @@ pub fn decode_record<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
     minicbor_serde::from_slice(bytes).map_err(|cause| {
         io::Error::new(io::ErrorKind::InvalidData, format!("malformed record of {} bytes: {cause}", bytes.len()))
     })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn parts_of_an_update_decode_as_its_record_and_share_the_snapshot() {
-        let (snapshot, entries) = (Bytes::from(vec![7; 70_000]), vec![(5, Bytes::from("entry"))]);
-        let (generation, position) = (Generation::default(), LogPosition { term: 1, leader: 0, index: 5 });
-        let update = LogUpdate {
-            generation,
-            timeline: 1,
-            position,
-            entries: entries.clone(),
-            snapshot: Some((4, snapshot.clone())),
-        };
-        let parts = encode_update(Some(update));
-        assert_eq!(parts.last().unwrap().as_ptr(), snapshot.as_ptr());
-        let decoded = decode_record::<Option<LogUpdate>>(&parts.concat()).unwrap().unwrap();
-        assert_eq!((decoded.position, decoded.entries, decoded.snapshot), (position, entries, Some((4, snapshot))));
-    }
 }

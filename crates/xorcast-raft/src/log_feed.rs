@@ -10,7 +10,9 @@ use bytes::Bytes;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{RaftLogReader, RaftMetrics, ReadPolicy};
 use tokio::time::{Instant, sleep_until, timeout_at};
-use xorcast_archive::{ArchiveStatus, LogUpdate, PULL_HOLD_TIME, PullRequest, decode_record, encode_update};
+use xorcast_archive::{
+    ArchiveStatus, LogUpdate, PULL_HOLD_TIME, PullRequest, decode_record, encode_record, encode_update,
+};
 use xorcast_proto::wire::encode_message;
 
 use crate::lineage::Witness;
@@ -37,7 +39,7 @@ pub(crate) fn find_commit_point(metrics: &RaftMetrics<TypeConfig>) -> Option<Log
 impl<A: Application> RaftNode<A> {
     /// Answers an archive's encoded request, after at most [`PULL_HOLD_TIME`] unless there is something to send.
     /// The response is the concatenation of the result.
-    pub async fn answer_pull(&self, request: Bytes) -> io::Result<Vec<Bytes>> {
+    pub async fn answer_pull(&self, request: Bytes) -> io::Result<Box<dyn Iterator<Item = Bytes> + Send>> {
         let (received_at, PullRequest { origin_index, status }) = (Instant::now(), decode_record(&request)?);
         let deadline = received_at + PULL_HOLD_TIME;
         let raft = timeout_at(deadline, self.wait_for_update(origin_index.into(), &status)).await.ok().transpose()?;
@@ -51,7 +53,10 @@ impl<A: Application> RaftNode<A> {
             Some(raft) => self.build_update(raft, &status).await?,
             None => None,
         };
-        run_blocking(move || encode_update(update)).await
+        Ok(match update {
+            Some(update) => Box::new(encode_update(update)),
+            None => Box::new(std::iter::once(encode_record(&None::<LogUpdate>))),
+        })
     }
 
     /// Records or rejects the archive's position. Returns `Some` once the archive lacks committed entries.
@@ -91,7 +96,11 @@ impl<A: Application> RaftNode<A> {
     }
 
     /// Returns `None` if the leadership or the snapshot has changed meanwhile.
-    async fn build_update(&self, raft: &Raft<A>, status: &ArchiveStatus) -> io::Result<Option<LogUpdate>> {
+    async fn build_update(
+        &self,
+        raft: &Raft<A>,
+        status: &ArchiveStatus,
+    ) -> io::Result<Option<LogUpdate<impl ExactSizeIterator<Item = (u64, Bytes)> + use<A>>>> {
         let (generation, metrics) = (self.get_generation(), raft.metrics().borrow_watched().clone());
         let Some(commit_point) = find_commit_point(&metrics) else { return Ok(None) };
         let position = status.get_position_in(&generation);
@@ -123,10 +132,7 @@ impl<A: Application> RaftNode<A> {
             return Ok(None);
         }
         let (timeline, position) = (self.get_timeline(), to_position(commit_point));
-        run_blocking(move || {
-            let entries = entries.iter().map(|entry| (entry.log_id.index, encode_message(entry).into())).collect();
-            Some(LogUpdate { generation, timeline, position, snapshot, entries })
-        })
-        .await
+        let entries = entries.into_iter().map(|entry| (entry.log_id.index, encode_message(&entry).into()));
+        Ok(Some(LogUpdate { generation, timeline, position, snapshot, entries }))
     }
 }

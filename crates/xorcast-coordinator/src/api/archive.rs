@@ -34,10 +34,7 @@ pub async fn answer_pull(State(context): ContextState, headers: HeaderMap, reque
         ErrorKind::InvalidData => HttpError::for_invalid_input(error),
         _ => HttpError::for_unavailable_service(error),
     })?;
-    Ok(match <[Bytes; 1]>::try_from(parts) {
-        Ok([bytes]) => bytes.into(),
-        Err(parts) => Body::from_stream(futures_util::stream::iter(parts.into_iter().map(Ok::<_, Infallible>))),
-    })
+    Ok(Body::from_stream(futures_util::stream::iter(parts.map(Ok::<_, Infallible>))))
 }
 
 /// An origin can revoke no token in a cluster that cannot have lost a write.

@@ -84,7 +84,9 @@ impl Endpoint {
                             response = process.node.answer_request(ReplicaIndex(source as u8), request) => response,
                             never = self.report_progress(target, progress) => match never {},
                         },
-                        Server::Origin(_) => process.node.answer_pull(request).await.map(|parts| parts.concat().into()),
+                        Server::Origin(_) => {
+                            process.node.answer_pull(request).await.map(|parts| Vec::from_iter(parts).concat().into())
+                        }
                     }
                 };
                 process.lifetime.run_future(response).await
