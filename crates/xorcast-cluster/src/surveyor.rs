@@ -1,5 +1,6 @@
 //! Samples the servers' reports over HTTPS.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,9 +24,23 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const ON_DEMAND_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Returns a report with this process's clocks.
-pub fn create_node_report(config_revision: u64, latest_config: &ClusterConfig, started_at: Timestamp) -> NodeReport {
-    let report = NodeReport::new(config_revision, latest_config, started_at, get_timestamp());
-    NodeReport { system_clock_offset_s: measure_system_clock_offset(), ..report }
+pub fn create_node_report(
+    config_revision: u64,
+    latest_config: &Arc<ClusterConfig>,
+    started_at: Timestamp,
+) -> NodeReport {
+    thread_local! {
+        /// Every server asks every other once a second, and most of a report's cost is the text of its configuration.
+        static TEMPLATE: RefCell<Option<(Arc<ClusterConfig>, NodeReport)>> = const { RefCell::new(None) };
+    }
+    let create_template =
+        || (latest_config.clone(), NodeReport::new(config_revision, latest_config, started_at, started_at));
+    let template = TEMPLATE.with_borrow_mut(|template| {
+        template.take_if(|(config, _)| !Arc::ptr_eq(config, latest_config));
+        template.get_or_insert_with(create_template).1.clone()
+    });
+    let (timestamp, system_clock_offset_s) = (get_timestamp(), measure_system_clock_offset());
+    NodeReport { config_revision, started_at, timestamp, system_clock_offset_s, ..template }
 }
 
 /// Reuses the parsed configuration of `previous` if its text is unchanged.

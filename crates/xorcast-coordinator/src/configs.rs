@@ -1,7 +1,7 @@
 //! The revisions of the cluster configuration that a replica knows: initial, in effect, adopted and committed.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -52,7 +52,9 @@ impl Configs {
     }
 
     pub fn needs_restart(&self, latest: &ClusterConfig) -> bool {
-        ClusterConfig { venue: self.get_parameters(), ..ClusterConfig::clone(&self.initial) }.needs_restart(latest)
+        latest.revision != self.revision.load(Ordering::Relaxed)
+            && ClusterConfig { venue: self.get_parameters(), ..ClusterConfig::clone(&self.initial) }
+                .needs_restart(latest)
     }
 
     /// Returns the parameters that are in effect. Unlike those of `initial`, they follow changes that need no restart.
