@@ -9,7 +9,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use xorcast_net::{Rejection, Token, TokenError, get_timestamp};
 use xorcast_phone_core::{Job, JobWorkspace, OriginIndex, Output, Phone as Delivery, RequestCall, RequestKind};
-use xorcast_proto::{FillReport, OriginRequest, PhoneMessage, ReplicaIndex, RequestSerial, Timestamp};
+use xorcast_proto::{OriginRequest, PhoneMessage, ReplicaIndex, RequestSerial, Timestamp};
 use xorcast_radio::{ConfirmationId, FrameBatch, RadioCommand, RadioSender};
 
 use super::Driver;
@@ -69,12 +69,8 @@ impl DeliveryState {
         }
     }
 
-    /// Placement does not know the planner, and addresses its demands to every replica. The others would ignore them.
     pub fn send_placement_message(&self, replica: ReplicaIndex, message: &PhoneMessage) {
-        let is_standby = self.machine.get_epoch().is_some_and(|epoch| epoch.replica != replica);
-        if !(is_standby && matches!(message, PhoneMessage::Fill(FillReport::Demand { .. }))) {
-            _ = self.replicas.get(&replica).map(|sender| sender.send(message));
-        }
+        _ = self.replicas.get(&replica).map(|sender| sender.send(message));
     }
 
     pub fn send_radio_command(&self, command: RadioCommand) {
