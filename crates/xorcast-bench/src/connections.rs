@@ -10,8 +10,10 @@ use std::time::Duration;
 
 use xorcast_coding::Listing;
 use xorcast_net::get_timestamp;
-use xorcast_phone_core::{ConnectionLiveness, LivenessAction, SessionMessage};
-use xorcast_proto::timing::{HANDSHAKE_ROUND_TRIPS, STATUS_INTERVAL};
+use xorcast_phone_core::{
+    LIVENESS_ECHO_ID, LIVENESS_POLL_INTERVAL, LivenessMonitor, ProbeAction, ProbePolicy, SessionMessage,
+};
+use xorcast_proto::timing::HANDSHAKE_ROUND_TRIPS;
 use xorcast_proto::{
     CatalogMessage, CatalogRequest, CellId, FillReport, ListingSummary, PeerProtocol, PhoneMessage, ReplicaIndex,
     Timestamp,
@@ -21,13 +23,10 @@ use xorcast_workload::{EventKind, Workload};
 
 use crate::relay::{ConnectionId, RelayCommand, RelayEvent, RelayPool};
 
-/// The phone library's period for the liveness of its connections.
-const POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// The phones connect within this time.
 const START_DURATION: Duration = Duration::from_secs(6);
 const RECONNECT_DELAY: Duration = Duration::from_millis(400);
 const MAX_SHARER_DELAY: Duration = Duration::from_secs(90);
-const LIVENESS_ECHO_ID: u64 = 0;
 const RESUMPTION_ECHO_ID: u64 = 1;
 
 /// The indexes by which the phones know their two replicas.
@@ -53,7 +52,6 @@ enum ConnectionState {
 struct Connection {
     state: ConnectionState,
     serial: u32,
-    liveness: ConnectionLiveness,
 }
 
 struct PhoneConnections {
@@ -62,8 +60,7 @@ struct PhoneConnections {
     tokens: [String; 2],
     /// The events that have arrived during a suspension.
     backlog: Vec<(ConnectionId, RelayEvent)>,
-    next_probe_at: Timestamp,
-    probe_count: usize,
+    liveness: LivenessMonitor,
     listing: Arc<Listing>,
     is_listing_requested: bool,
 }
@@ -107,8 +104,7 @@ impl<'a> Connections<'a> {
             connections: Default::default(),
             tokens,
             backlog: Vec::new(),
-            next_probe_at: now + START_DURATION + STATUS_INTERVAL.mul_f64(rng.f64()),
-            probe_count: rng.usize(..2),
+            liveness: LivenessMonitor::new(rng.f64()),
             listing: listing.clone(),
             is_listing_requested: false,
         };
@@ -135,7 +131,7 @@ impl<'a> Connections<'a> {
             }
         }
         for (index, is_suspended) in is_suspended.into_iter().enumerate() {
-            let start = if is_suspended { connections.start_time + POLL_INTERVAL } else { now };
+            let start = if is_suspended { connections.start_time + LIVENESS_POLL_INTERVAL } else { now };
             let delay = START_DURATION.mul_f64(connections.rng.f64());
             connections.schedule_action(start + delay, Action::Poll(index));
         }
@@ -203,12 +199,12 @@ impl<'a> Connections<'a> {
             }
             _ => {}
         }
-        let connection = self.get_connection(index, is_standby);
-        if connection.state != ConnectionState::Open {
+        if self.get_connection(index, is_standby).state != ConnectionState::Open {
             return;
         }
-        if !message.tolerates_loss() {
-            connection.liveness.record_sent_message();
+        if !matches!(message, PhoneMessage::Echo { .. } | PhoneMessage::Catalog(_)) {
+            let replica = self.get_replica(is_standby);
+            self.phones[index].liveness.record_sent_message(replica, &message);
         }
         self.message_count += 1;
         self.schedule_command(time + self.venue.get_delay(index), index, is_standby, RelayCommand::Send(message));
@@ -218,10 +214,7 @@ impl<'a> Connections<'a> {
     }
 
     fn send_echo(&mut self, index: usize, is_standby: bool) {
-        let now = self.venue.get_time();
-        if self.get_connection(index, is_standby).liveness.start_echo(now) {
-            self.send_message(now, index, is_standby, PhoneMessage::Echo { id: LIVENESS_ECHO_ID });
-        }
+        self.send_message(self.venue.get_time(), index, is_standby, PhoneMessage::Echo { id: LIVENESS_ECHO_ID });
     }
 
     /// The relay's handshake takes no round trip, so it starts that much later.
@@ -240,13 +233,16 @@ impl<'a> Connections<'a> {
         self.get_connection(index, is_standby).state = ConnectionState::Closed(now + reconnect_delay);
         self.phones[index].is_listing_requested &= is_standby;
         self.schedule_command(now + self.venue.get_delay(index), index, is_standby, RelayCommand::Close);
-        self.venue.close_session(index, self.get_replica(is_standby));
+        let replica = self.get_replica(is_standby);
+        self.phones[index].liveness.set_connected(replica, false);
+        self.venue.close_session(index, replica);
     }
 
     fn poll_phone(&mut self, index: usize) {
         let now = self.venue.get_time();
-        self.schedule_action(now + POLL_INTERVAL, Action::Poll(index));
+        self.schedule_action(now + LIVENESS_POLL_INTERVAL, Action::Poll(index));
         let Some(phone) = self.venue.get_running_phone(index) else { return };
+        let policy = ProbePolicy::new(phone, true, self.phones[index].connections.len());
         if now < self.start_time && phone.get_connected_planner().is_none() {
             let message = PhoneMessage::PlannerUnresponsive { cell: phone.get_cell(), epoch: None };
             self.send_message(now, index, false, message);
@@ -256,23 +252,17 @@ impl<'a> Connections<'a> {
             match connection.state {
                 ConnectionState::Closed(reconnect_at) if reconnect_at > now => {}
                 ConnectionState::Closed(_) | ConnectionState::Unused => self.open_connection(index, is_standby),
-                ConnectionState::Connecting => {}
-                ConnectionState::Open => match connection.liveness.advance_time(POLL_INTERVAL) {
-                    Some(LivenessAction::SendEcho) => self.send_echo(index, is_standby),
-                    Some(LivenessAction::Close) => self.close_connection(index, is_standby, RECONNECT_DELAY),
-                    None => {}
-                },
+                ConnectionState::Connecting | ConnectionState::Open => {}
             }
         }
-        let phone = &mut self.phones[index];
-        if phone.next_probe_at <= now {
-            phone.next_probe_at = (phone.next_probe_at + STATUS_INTERVAL).max(now + STATUS_INTERVAL - POLL_INTERVAL);
-            phone.probe_count += 1;
-            let is_standby = phone.probe_count % 2 == 1 && phone.connections[1].state == ConnectionState::Open;
-            if self.get_connection(index, is_standby).state == ConnectionState::Open {
-                self.send_echo(index, is_standby);
-                let replica = self.get_replica(is_standby);
-                self.venue.call_phone(index, |phone, _, outputs| phone.send_status(replica, outputs));
+        for (replica, action) in self.phones[index].liveness.advance_time(now, policy) {
+            let is_standby = replica == self.roles.standby;
+            match action {
+                ProbeAction::SendEcho => self.send_echo(index, is_standby),
+                ProbeAction::SendStatus => {
+                    self.venue.call_phone(index, |phone, _, outputs| phone.send_status(replica, outputs))
+                }
+                ProbeAction::Close => self.close_connection(index, is_standby, RECONNECT_DELAY),
             }
         }
     }
@@ -315,7 +305,8 @@ impl<'a> Connections<'a> {
             return self.phones[index].backlog.push((id, event));
         }
         if matches!(event, RelayEvent::Message(_)) {
-            self.get_connection(index, is_standby).liveness.record_received_bytes();
+            let replica = self.get_replica(is_standby);
+            self.phones[index].liveness.record_received_bytes(replica);
         }
         match event {
             RelayEvent::Connected(protocol) => self.handle_connection(index, is_standby, &protocol),
@@ -335,10 +326,15 @@ impl<'a> Connections<'a> {
 
     fn handle_connection(&mut self, index: usize, is_standby: bool, protocol: &PeerProtocol) {
         self.handshake_count += 1;
-        let connection = self.get_connection(index, is_standby);
-        connection.state = ConnectionState::Open;
-        connection.liveness.record_connection();
-        self.send_echo(index, is_standby);
+        self.get_connection(index, is_standby).state = ConnectionState::Open;
+        let (replica, round_trip, mut needs_echo) =
+            (self.get_replica(is_standby), 2 * self.venue.get_delay(index), false);
+        self.phones[index].liveness.set_connected(replica, true);
+        self.venue
+            .call_phone(index, |phone, now, outputs| needs_echo = phone.record_handshake(now, round_trip, outputs));
+        if needs_echo && self.phones[index].liveness.start_echo(self.venue.get_time(), replica) {
+            self.send_echo(index, is_standby);
+        }
         // Only the planner's connection has the phone's own ID, which the placement needs.
         self.venue.open_session(index, self.get_replica(is_standby), protocol, !is_standby);
     }
@@ -356,7 +352,8 @@ impl<'a> Connections<'a> {
             }
             SessionMessage::EchoReply { id: LIVENESS_ECHO_ID } => {
                 let arrival = self.venue.get_time() + self.venue.get_delay(index);
-                if let Some(sample) = self.get_connection(index, is_standby).liveness.finish_echo(arrival) {
+                let replica = self.get_replica(is_standby);
+                if let Some(sample) = self.phones[index].liveness.finish_echo(arrival, replica) {
                     self.venue.call_phone(index, |phone, now, outputs| phone.record_echo(now, sample, outputs));
                 }
             }

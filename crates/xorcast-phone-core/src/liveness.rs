@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use xorcast_proto::Timestamp;
 
-/// A connection without a message in either direction is tested after this long.
+/// A connection without a received byte is tested after this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// It equals the time after which TCP ends a direct connection.
 const MIN_ECHO_TIMEOUT: Duration = Duration::from_secs(12);
@@ -71,6 +71,19 @@ impl ConnectionLiveness {
         self.echo_sent_at = Some(now);
         self.silence = Duration::ZERO;
         true
+    }
+
+    /// Counts `duration` toward the timeout of the open echo, which has been started that much late.
+    pub fn shorten_echo_timeout(&mut self, duration: Duration) {
+        self.silence += duration;
+    }
+
+    pub fn has_open_echo(&self) -> bool {
+        self.echo_sent_at.is_some()
+    }
+
+    pub fn get_silence(&self) -> Duration {
+        self.silence
     }
 
     /// Returns the echo's round trip.

@@ -15,7 +15,7 @@ use xorcast_workload::{EventKind, FrameRecord, OrderRecord};
 use crate::context::{Context, to_seconds};
 use crate::coordinator::ClusterView;
 use crate::message::{Mailbox, Message, Outbox, PhoneInput, find_next_time};
-use crate::phone::PhoneNode;
+use crate::phone::{PhoneNode, select_polling_phones};
 use crate::planner_thread::PlannerThread;
 use crate::runtime::{Records, Runtime};
 use crate::statistics::{Counters, IdleGap};
@@ -122,6 +122,11 @@ impl<'a> Cell<'a> {
         }
         self.advance_bus(window.end);
         self.measure_airtime(window);
+        if let Some(is_polling) = select_polling_phones(window) {
+            for (_, node) in self.phones.iter_mut().filter(|(phone, _)| is_polling(**phone)) {
+                node.poll_connections(window.end, &mut self.runtime);
+            }
+        }
         if window.start.0 / 1_000_000 < window.end.0 / 1_000_000 && tracing::enabled!(tracing::Level::DEBUG) {
             for (epoch, planner) in
                 self.controllers.iter().flatten().filter_map(|controller| controller.get_statistics().planner)

@@ -7,6 +7,9 @@ use xorcast_proto::{ChannelId, Timestamp};
 use super::Phone;
 use crate::Output;
 
+/// A round trip that exceeds the venue's by more can be an error that gets requests refused.
+const MAX_USUAL_EXTRA_DELAY: Duration = Duration::from_millis(200);
+
 impl Phone {
     /// Sets the Wi-Fi channel, or `None` if the phone is on none or cannot tell.
     pub fn set_channel(&mut self, now: Timestamp, channel: Option<ChannelId>, outputs: &mut Vec<Output>) {
@@ -47,6 +50,18 @@ impl Phone {
             self.link.extra_delay = sample.saturating_sub(self.config.control_rtt);
             self.send_status_to_planner(outputs);
         }
+    }
+
+    /// Like [`Self::record_round_trip`]. Returns whether an echo must confirm `sample`, which includes any wait in the
+    /// replica's listen backlog. That is so if it is the first one, or has raised the estimate.
+    pub fn record_handshake(&mut self, now: Timestamp, sample: Duration, outputs: &mut Vec<Output>) -> bool {
+        let previous = self.link_meter.get_round_trip();
+        self.record_round_trip(now, sample, outputs);
+        self.link_meter.get_round_trip() > previous
+    }
+
+    pub(crate) fn has_long_round_trip(&self) -> bool {
+        self.link.extra_delay > MAX_USUAL_EXTRA_DELAY
     }
 
     /// Takes the time of an echo. It can have waited behind other messages, so it only lowers the round trip. That

@@ -5,19 +5,19 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::{mpsc, watch};
+use parking_lot::MutexGuard;
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use xorcast_config::Address;
 use xorcast_net::{Backoff, ConnectError, DatagramClient, MessageReader, ReceiveError, Token, get_timestamp};
 use xorcast_origin_client::{FetchClient, FetchEvent};
-use xorcast_phone_core::{ConnectionLiveness, OriginIndex, RoutedMessage, SessionMessage, route_message};
-use xorcast_proto::timing::{HANDSHAKE_ROUND_TRIPS, STATUS_INTERVAL};
+use xorcast_phone_core::{LIVENESS_ECHO_ID, OriginIndex, RoutedMessage, SessionMessage, route_message};
+use xorcast_proto::timing::HANDSHAKE_ROUND_TRIPS;
 use xorcast_proto::{ConfigUpdate, CoordinatorMessage, OriginRequest, ReplicaIndex};
 
 use super::configuration::Credentials;
 use super::delivery::EXPIRY;
-use super::replica_sender::{LIVENESS_ECHO_ID, ReplicaSender};
+use super::replica_sender::ReplicaSender;
 use super::resumption::{ConnectionTester, REPLACEMENT_DELAY};
 
 /// Limit on a received message, and on the unsent bytes of one connection.
@@ -63,7 +63,6 @@ impl super::Driver {
     async fn maintain_replica_connection(self: &Arc<Self>, replica: ReplicaIndex, address: &Address) {
         let (mut backoff, mut was_connected) = (Backoff::new(get_timestamp(), RECONNECT_DELAYS), false);
         let (mut resumptions, mut replacement) = (self.resumptions.subscribe(), None);
-        let liveness = Arc::new(Mutex::new(ConnectionLiveness::default()));
         let connect = || async {
             let credentials = self.get_credentials();
             let needs_grace = self.needs_grace();
@@ -72,19 +71,21 @@ impl super::Driver {
             if needs_grace && matches!(result, Err(ConnectError::Rejected(EXPIRY))) {
                 self.record_grace_refusal();
             }
+            let mut needs_echo = false;
             if let Some(path) = result.as_ref().ok().and_then(|(reader, _)| reader.get_path()) {
                 let round_trip = path.started_at.elapsed() / HANDSHAKE_ROUND_TRIPS;
-                self.update_delivery(|delivery, now, outputs| delivery.record_round_trip(now, round_trip, outputs));
+                needs_echo =
+                    self.update_delivery(|delivery, now, outputs| delivery.record_handshake(now, round_trip, outputs));
             }
-            (result, credentials)
+            (result, credentials, needs_echo)
         };
         let connect_replacement = || async {
-            Some(connect().await).filter(|(result, _)| matches!(result, Ok(_) | Err(ConnectError::Rejected(_))))
+            Some(connect().await).filter(|(result, ..)| matches!(result, Ok(_) | Err(ConnectError::Rejected(_))))
         };
         loop {
             let (mut retries, mut is_unreachable) = (self.connection_retries.subscribe(), false);
             let mut grace_demands = self.catalog.watch_grace_demands();
-            let (result, credentials) = match replacement.take() {
+            let (result, credentials, needs_echo) = match replacement.take() {
                 Some(attempt) => attempt,
                 None => {
                     resumptions.mark_unchanged();
@@ -99,14 +100,16 @@ impl super::Driver {
                     self.dialer.prefetch_names();
                     let sender = writer.spawn_sender(MAX_MESSAGE_BYTES);
                     let datagrams = Arc::new(DatagramClient::new(self.get_credentials().cluster.get_emulated_rtt()));
-                    liveness.lock().record_connection();
                     let replica_sender = ReplicaSender {
+                        replica,
                         stream: sender.clone(),
                         datagrams: datagrams.clone(),
-                        liveness: liveness.clone(),
+                        liveness: self.liveness.clone(),
                     };
-                    // The handshake's time includes any wait in the replica's listen backlog.
-                    replica_sender.send_echo();
+                    self.liveness.lock().set_connected(replica, true);
+                    if needs_echo {
+                        replica_sender.send_echo();
+                    }
                     self.set_replica_sender(replica, Some(replica_sender));
                     // The outage that has ended the previous connection can have ended the others too.
                     if std::mem::replace(&mut was_connected, true) {
@@ -123,7 +126,7 @@ impl super::Driver {
                     }
                     let tester = ConnectionTester::default();
                     let result = tokio::select! {
-                        result = self.receive_replica_messages(replica, &credentials.token, reader, &datagrams, &tester, &liveness) => result,
+                        result = self.receive_replica_messages(replica, &credentials.token, reader, &datagrams, &tester) => result,
                         () = sender.wait_until_closed() => Err(ReceiveError::Closed),
                         () = self.wait_for_end_of_grace(replica) => Err(ReceiveError::Closed),
                         attempt = tester.wait_for_replacement(&mut resumptions, &sender, connect_replacement) => {
@@ -180,57 +183,11 @@ impl super::Driver {
         });
     }
 
-    /// An idle phone learns that a replica has closed its connection only when it sends a packet. A replica does so after
-    /// an outage of 12 s, so each such outage contains a probe. The probes also show each replica that the app runs.
-    /// It can have missed the start of the match in that way, so a phone that has a radio link always probes.
-    /// So does one whose app subscribes to the catalog. A read of the listing causes one probe.
-    pub(super) async fn run_connection_probes(self: Arc<Self>, mut is_match_live: watch::Receiver<bool>) {
-        let (mut statuses, mut subscriber_count) = (self.status.subscribe(), self.catalog.watch_subscriber_count());
-        let mut probe_count = usize::from(fastrand::u8(..));
-        loop {
-            let wait_for_match = async {
-                tokio::select! {
-                    Ok(_) = is_match_live.wait_for(|&is_live| is_live) => {}
-                    _ = statuses.wait_for(|status| status.radio_cell.is_some()) => {}
-                }
-                // All phones learn of the match's start together.
-                tokio::time::sleep(STATUS_INTERVAL.mul_f64(fastrand::f64())).await;
-            };
-            let mut is_catalog_used = tokio::select! {
-                () = wait_for_match => false,
-                _ = subscriber_count.wait_for(|&count| count > 0) => true,
-                () = self.catalog.wait_for_read() => true,
-            };
-            while std::mem::take(&mut is_catalog_used)
-                || *is_match_live.borrow()
-                || statuses.borrow().radio_cell.is_some()
-            {
-                let replicas = self.list_connected_replicas();
-                probe_count += 1;
-                self.probe_connections(probe_count.checked_rem(replicas.len()).map(|index| replicas[index]));
-                tokio::time::sleep(STATUS_INTERVAL).await;
-            }
-        }
-    }
-
-    fn list_connected_replicas(&self) -> Vec<ReplicaIndex> {
-        self.delivery.lock().replicas.keys().copied().collect()
-    }
-
-    fn probe_connections(&self, replicas: impl IntoIterator<Item = ReplicaIndex>) {
-        self.update_delivery_state(|state, _| {
-            for replica in replicas {
-                // It shares the packet of the status, which would cause it later.
-                if let Some(sender) = state.replicas.get(&replica) {
-                    sender.send_echo();
-                }
-                state.machine.send_status(replica, &mut state.outputs);
-            }
-        });
-    }
-
     fn set_replica_sender(&self, replica: ReplicaIndex, sender: Option<ReplicaSender>) {
         let is_connected = sender.is_some();
+        if !is_connected {
+            self.liveness.lock().set_connected(replica, false);
+        }
         self.catalog.set_replica_sender(replica, sender.as_ref().map(|sender| sender.stream.clone()));
         self.set_grace_connection(replica, false);
         if is_connected {
@@ -263,7 +220,6 @@ impl super::Driver {
         mut reader: MessageReader,
         datagrams: &DatagramClient,
         tester: &ConnectionTester,
-        liveness: &Mutex<ConnectionLiveness>,
     ) -> Result<Duration, ReceiveError> {
         loop {
             let message = match reader.take_buffered().transpose() {
@@ -271,7 +227,7 @@ impl super::Driver {
                 None => match reader.read_bytes().await {
                     Ok(()) => {
                         tester.record_bytes();
-                        liveness.lock().record_received_bytes();
+                        self.liveness.lock().record_received_bytes(replica);
                         continue;
                     }
                     Err(error) => Err(error),
@@ -284,7 +240,7 @@ impl super::Driver {
                     SessionMessage::Proof { range, digest } => self.proofs.record_answer(&range, digest),
                     SessionMessage::Rehearse(invitation) => self.handle_invitation(replica, invitation),
                     SessionMessage::EchoReply { id: LIVENESS_ECHO_ID } => {
-                        let round_trip = liveness.lock().finish_echo(get_timestamp());
+                        let round_trip = self.liveness.lock().finish_echo(get_timestamp(), replica);
                         if let Some(sample) = round_trip {
                             self.update_delivery(|delivery, now, outputs| delivery.record_echo(now, sample, outputs));
                         }
@@ -311,7 +267,8 @@ impl super::Driver {
 
     pub(super) fn pass_message_to_delivery(&self, replica: ReplicaIndex, message: CoordinatorMessage) {
         let Some(message) = self.queue_order(replica, message) else { return };
-        if matches!(message, CoordinatorMessage::CheckConnection { .. }) {
+        if let CoordinatorMessage::CheckConnection { replica: doubted_replica } = message {
+            self.liveness.lock().expect_reply(doubted_replica);
             self.connection_retries.send_replace(());
         }
         self.update_delivery(|delivery, now, outputs| {

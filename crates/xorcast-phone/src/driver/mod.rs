@@ -2,6 +2,7 @@
 //!
 //! Each state machine is behind a mutex. The task that has an input locks it, passes the input and dispatches the
 //! outputs, none of which waits for a peer. The lock order is directory, saves, settings file, quota, placement, delivery, status, cache.
+//! No other lock is taken under that of the liveness.
 //! Only the directory and the settings file are locked during a file access without a [`WaitLimit`], and only by blocking threads.
 //! An idle phone wakes only to poll its clock, its route and its data directory, and to probe a connection during a match or
 //! while the app uses the catalog.
@@ -17,6 +18,7 @@ mod fill_chunks;
 mod free_download;
 mod offline;
 mod placement;
+mod probes;
 mod proofs;
 mod quota;
 mod radio;
@@ -39,7 +41,7 @@ use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 use xorcast_net::{generate_random_bytes, get_thread_cpu_time};
 use xorcast_origin_client::FetchClient;
-use xorcast_phone_core::PhoneConfig;
+use xorcast_phone_core::{LivenessMonitor, PhoneConfig};
 use xorcast_proto::{CellId, PhoneId, ReplicaIndex, Timestamp};
 
 use self::configuration::{Credentials, load_dialer, load_latest_credentials};
@@ -94,6 +96,7 @@ pub(crate) struct Driver {
     silent_failures: Notify,
     invitations: rehearsal::Invitations,
     clock_polled_at: Mutex<Timestamp>,
+    liveness: Arc<Mutex<LivenessMonitor>>,
     dialer: xorcast_net::Dialer,
     credentials: watch::Sender<Arc<Credentials>>,
     /// The token that the app has last supplied. `credentials` can have its renewal.
@@ -183,6 +186,7 @@ impl Driver {
             silent_failures: Notify::new(),
             invitations: Default::default(),
             clock_polled_at: Mutex::new(xorcast_net::get_timestamp()),
+            liveness: Arc::new(Mutex::new(LivenessMonitor::new(fastrand::f64()))),
             credentials: watch::Sender::new(credentials.clone()),
             app_token,
             dialer,
@@ -202,7 +206,7 @@ impl Driver {
             phase_driver.is_match_live.send_replace(is_live);
             phase_driver.update_placement(|placement, _| placement.set_match_live(is_live));
         };
-        tasks.spawn(driver.clone().run_connection_probes(driver.is_match_live.subscribe()));
+        tasks.spawn(driver.clone().run_catalog_probes());
         tasks.spawn(driver.catalog.clone().run_tasks(reserve_bytes, set_live));
 
         tasks.spawn(driver.clone().run_credential_writer(options.clone()));
@@ -220,7 +224,7 @@ impl Driver {
         tasks.spawn(CacheWriter::new(driver.clone(), options.clone()).run(cache_queue));
         tasks.spawn(driver.clone().run_transmission_checks());
         tasks.spawn(driver.clone().run_queued_orders(order_queue));
-        tasks.spawn(driver.clone().run_suspension_detector());
+        tasks.spawn(driver.clone().run_polls());
         tasks.spawn(driver.clone().run_scrubber());
         tasks.spawn(driver.clone().run_offline_expiry());
         tasks.spawn(driver.clone().run_offline_plays());

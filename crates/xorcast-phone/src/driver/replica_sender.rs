@@ -1,47 +1,36 @@
-//! The two transports to one replica, and the test of its liveness.
+//! The two transports to one replica.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use xorcast_net::{DatagramClient, MessageSender, get_timestamp};
-use xorcast_phone_core::{ConnectionLiveness, LivenessAction};
-use xorcast_proto::PhoneMessage;
-
-/// The echoes of a resumption have higher IDs.
-pub(super) const LIVENESS_ECHO_ID: u64 = 0;
+use xorcast_phone_core::{LIVENESS_ECHO_ID, LivenessMonitor};
+use xorcast_proto::{PhoneMessage, ReplicaIndex};
 
 pub(super) struct ReplicaSender {
+    pub replica: ReplicaIndex,
     pub stream: MessageSender,
     pub datagrams: Arc<DatagramClient>,
-    pub liveness: Arc<Mutex<ConnectionLiveness>>,
+    pub liveness: Arc<Mutex<LivenessMonitor>>,
 }
 
 impl ReplicaSender {
     /// Returns false if the connection is ending.
     pub fn send(&self, message: &PhoneMessage) -> bool {
+        self.liveness.lock().record_sent_message(self.replica, message);
         if message.tolerates_loss() && self.datagrams.send_message(message) {
             return true;
-        }
-        if !matches!(message, PhoneMessage::Progress(progress) if progress.is_ack_optional) {
-            self.liveness.lock().record_sent_message();
         }
         self.stream.send(message)
     }
 
     pub fn send_echo(&self) {
-        if self.liveness.lock().start_echo(get_timestamp()) {
-            self.stream.send(&PhoneMessage::Echo { id: LIVENESS_ECHO_ID });
+        if self.liveness.lock().start_echo(get_timestamp(), self.replica) {
+            self.send_started_echo();
         }
     }
 
-    /// `elapsed` is the app's running time since the previous call.
-    pub fn check_liveness(&self, elapsed: Duration) {
-        let action = self.liveness.lock().advance_time(elapsed);
-        match action {
-            Some(LivenessAction::SendEcho) => self.send_echo(),
-            Some(LivenessAction::Close) => self.stream.close(),
-            None => {}
-        }
+    pub fn send_started_echo(&self) {
+        self.stream.send(&PhoneMessage::Echo { id: LIVENESS_ECHO_ID });
     }
 }

@@ -5,22 +5,20 @@
 //! phone opens a second connection, and keeps whichever responds first. A replica closes the first connection only when
 //! it accepts the second, so a slow link loses nothing, and a dead one costs [`REPLACEMENT_DELAY`] and one handshake.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use tokio::sync::watch;
 use xorcast_net::{MessageSender, get_timestamp};
+use xorcast_phone_core::LIVENESS_POLL_INTERVAL;
 use xorcast_proto::PhoneMessage;
 
 use super::Driver;
 
 /// With a handshake of three round trips and a request of one, it leaves 0.6 s of a decision's 1 s to the coordinator.
 pub(super) const REPLACEMENT_DELAY: Duration = Duration::from_millis(400);
-/// Each poll costs two wakeups, which are most of those of an idle phone.
-const CLOCK_POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// A longer time between two polls of the clock is a suspension.
-const MAX_POLL_GAP: Duration = Duration::from_secs(3);
+const MAX_POLL_GAP: Duration = LIVENESS_POLL_INTERVAL.saturating_add(Duration::from_secs(1));
 
 /// Tests one connection to a replica.
 #[derive(Default)]
@@ -95,15 +93,5 @@ impl Driver {
         self.gateway.probe_listener();
         self.update_placement(|placement, now| placement.handle_resumption(now));
         self.resumptions.send_replace(());
-    }
-
-    /// Also checks the connections' liveness, which then needs no wakeup of its own.
-    pub(super) async fn run_suspension_detector(self: Arc<Self>) {
-        loop {
-            tokio::time::sleep(CLOCK_POLL_INTERVAL).await;
-            self.detect_suspension();
-            // A suspension counts as one interval, so that the replies which have arrived during it are read in time.
-            self.delivery.lock().replicas.values().for_each(|sender| sender.check_liveness(CLOCK_POLL_INTERVAL));
-        }
     }
 }

@@ -5,6 +5,7 @@ mod client;
 mod external;
 mod pause;
 mod placement;
+mod probes;
 mod process;
 
 use std::cmp::Reverse;
@@ -21,6 +22,7 @@ use self::client::Client;
 use self::pause::InputBacklog;
 use self::placement::PlacementDriver;
 pub(crate) use self::placement::count_held_pieces;
+pub(crate) use self::probes::select_polling_phones;
 use self::process::Process;
 pub(crate) use crate::client_request::ClientRequest;
 use crate::context::{Context, to_seconds};
@@ -137,6 +139,7 @@ impl PhoneNode {
     pub fn handle_readiness(&mut self, now: Timestamp, replica: ReplicaIndex, is_ready: bool, runtime: &mut Runtime) {
         let Some(process) = &mut self.process else { return };
         process.sessions[usize::from(replica.0)] = None;
+        process.liveness.set_connected(replica, false);
         if is_ready {
             let delay = MAX_RECONNECT_DELAY.mul_f64(self.rng.f64());
             self.schedule_connection(now + delay, replica, runtime);
@@ -227,6 +230,7 @@ impl PhoneNode {
             EventKind::PhoneRestart { .. } => self.start_process(now, bus, runtime),
             EventKind::PhonePause { .. } => _ = self.pause_backlog.get_or_insert_default(),
             EventKind::PhoneResume { .. } => {
+                self.count_resumption_echoes(runtime);
                 self.resume_process(now, statuses, bus, runtime);
                 self.report_channel(now, runtime);
             }

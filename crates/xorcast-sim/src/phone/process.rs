@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use xorcast_control::Session;
 use xorcast_origin_core::{ConnectionId, verify_request};
-use xorcast_phone_core::{Job, Output, Phone, PhoneConfig, RequestEvent, RoutedMessage, route_message};
+use xorcast_phone_core::{
+    Job, LivenessMonitor, Output, Phone, PhoneConfig, RequestEvent, RoutedMessage, route_message,
+};
 use xorcast_proto::timing::{DEFAULT_DECODE_MB_S, HANDSHAKE_ROUND_TRIPS, ORIGIN_IDLE_TIMEOUT};
 use xorcast_proto::{
     CoordinatorMessage, FetchAuthorization, FetchQuery, OriginRequest, PhoneMessage, Priority, ReplicaIndex, Timestamp,
@@ -13,6 +15,7 @@ use xorcast_proto::{
 use xorcast_radio::{RadioCommand, RadioEvent};
 
 use super::PhoneNode;
+use super::probes::count_echo;
 use crate::SimulationError;
 use crate::context::{Context, to_seconds};
 use crate::message::{Message, OriginInput, PhoneInput, ProcessInput};
@@ -26,6 +29,7 @@ pub(super) struct Process {
     /// Each replica's end of the connection. It runs here, when the phone sends: a connection preserves order,
     /// so the result is the same, and the session follows the phone from cell to cell.
     pub sessions: Vec<Option<Session>>,
+    pub liveness: LivenessMonitor,
     pub connection: ConnectionId,
     /// For each origin, the times from the end of the last handshake to the end of that connection.
     origin_connections: Vec<Range<Timestamp>>,
@@ -56,6 +60,7 @@ impl Process {
         Self {
             phone: Phone::new(config, node.placement.cache.clone()),
             sessions: vec![None; scenario.coordinator_count.into()],
+            liveness: LivenessMonitor::new(context.create_rng("liveness", node.id.0).f64()),
             connection: build_connection_id(node.index, node.start_count),
             origin_connections: vec![Range::default(); scenario.origin_count.into()],
             decode_mb_s,
@@ -130,11 +135,15 @@ impl PhoneNode {
         let session = Session::open(&runtime.context.parameters, self.id, now.0, &mut runtime.control_outputs);
         process.sessions[usize::from(replica.0)] = Some(session);
         runtime.send_session_outputs(now, self.id, replica);
-        let round_trip = 2 * runtime.context.get_delay(self.id);
+        process.liveness.set_connected(replica, true);
+        let (round_trip, mut needs_echo) = (2 * runtime.context.get_delay(self.id), false);
         self.call_phone(now, runtime, |phone, outputs| {
-            phone.record_round_trip(now, round_trip, outputs);
+            needs_echo = phone.record_handshake(now, round_trip, outputs);
             phone.handle_replica_connected(now, replica, outputs)
         });
+        if needs_echo {
+            count_echo(runtime);
+        }
         self.placement.machine.set_replica_connected(replica, true);
         self.poll_placement(now, runtime);
     }
@@ -146,7 +155,11 @@ impl PhoneNode {
         message: CoordinatorMessage,
         runtime: &mut Runtime,
     ) {
-        let Some(process) = self.process.as_ref().filter(|_| self.is_connected(replica)) else { return };
+        let is_connected = self.is_connected(replica);
+        let Some(process) = self.process.as_mut().filter(|_| is_connected) else { return };
+        if !message.tolerates_loss() {
+            process.liveness.record_received_bytes(replica);
+        }
         match route_message(replica, message, || &process.phone) {
             RoutedMessage::Placement(message) => {
                 self.placement.machine.handle_message(now, replica, message);
@@ -231,8 +244,9 @@ impl PhoneNode {
         message: PhoneMessage,
         runtime: &mut Runtime,
     ) {
-        let session = self.process.as_mut().and_then(|process| process.sessions[usize::from(replica.0)].as_mut());
-        let Some(session) = session else { return };
+        let Some(process) = &mut self.process else { return };
+        let Some(session) = &mut process.sessions[usize::from(replica.0)] else { return };
+        process.liveness.record_sent_message(replica, &message);
         if runtime.context.has_external_replicas {
             return runtime.records.external_messages.push((now, self.id, replica, message));
         }
