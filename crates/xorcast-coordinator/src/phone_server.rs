@@ -196,7 +196,11 @@ async fn forward_messages(
                     services.proofs.answer_request(context, (range, is_urgent), sender)
                 }
                 PhoneMessage::Rehearsal(report) => context.monitor.rehearsal.record_report(phone, report),
-                PhoneMessage::Echo { id } => _ = sender.send(&CoordinatorMessage::EchoReply { id }),
+                PhoneMessage::Echo { id } => {
+                    let reply = CoordinatorMessage::EchoReply { id };
+                    context.metrics.sent_traffic.record_message(&reply, Transport::Stream);
+                    sender.send(&reply);
+                }
                 message => session.lock().router.handle_message(message, &mut outputs)?,
             }
             context.deliver_session_outputs(&mut outputs).await;
