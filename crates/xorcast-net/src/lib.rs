@@ -20,6 +20,7 @@ mod http;
 mod http_proxy;
 mod http_server;
 mod listener_check;
+mod poll_timer;
 mod process;
 mod record_log;
 mod resolver;
@@ -44,6 +45,7 @@ pub use handshake::{ConnectError, HANDSHAKE_TIMEOUT, Rejection, answer_hello, se
 pub use http::*;
 pub use http_proxy::{InvalidProxy, ProxySettings};
 pub use http_server::*;
+pub use poll_timer::PollTimer;
 pub use process::*;
 pub use record_log::*;
 pub use resolver::ResolveError;

@@ -43,10 +43,10 @@ impl Driver {
         }
     }
 
-    /// Also repeats a failed save of the settings.
+    /// [`Self::run_polls`] wakes it too. It also repeats a failed save of the settings.
     pub(super) async fn run_directory_monitor(self: Arc<Self>) {
         loop {
-            _ = tokio::time::timeout(POLL_INTERVAL, self.storage.deletion_found.notified()).await;
+            self.storage.deletion_found.notified().await;
             let driver = self.clone();
             let is_cache_deleted = run_blocking(move || {
                 if let Err(error) = driver.restore_directory() {

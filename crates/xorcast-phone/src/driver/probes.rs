@@ -2,19 +2,24 @@
 
 use std::sync::Arc;
 
+use xorcast_net::{PollTimer, get_timestamp};
 use xorcast_phone_core::{LIVENESS_POLL_INTERVAL, ProbeAction, ProbePolicy};
 use xorcast_proto::ReplicaIndex;
 use xorcast_proto::timing::STATUS_INTERVAL;
 
-use super::Driver;
+use super::{Driver, directory};
 
 impl Driver {
-    /// Finds suspensions and dead connections.
+    /// Finds suspensions, dead connections and a deleted data directory.
     pub(super) async fn run_polls(self: Arc<Self>) {
+        let mut timer = PollTimer::create_in_runtime();
         loop {
-            tokio::time::sleep(LIVENESS_POLL_INTERVAL).await;
-            self.detect_suspension();
-            self.check_connections();
+            for _ in 0..directory::POLL_INTERVAL.as_secs() / LIVENESS_POLL_INTERVAL.as_secs() {
+                timer.sleep_for(LIVENESS_POLL_INTERVAL).await;
+                self.detect_suspension();
+                self.check_connections();
+            }
+            self.storage.deletion_found.notify_one();
         }
     }
 
@@ -31,7 +36,7 @@ impl Driver {
         let is_periodic = self.needs_periodic_probes();
         let replicas_per_phone = self.get_credentials().cluster.count_phone_replicas();
         let policy = ProbePolicy::new(&self.delivery.lock().machine, is_periodic, replicas_per_phone);
-        let actions = self.liveness.lock().advance_time(xorcast_net::get_timestamp(), policy);
+        let actions = self.liveness.lock().advance_time(get_timestamp(), policy);
         for (replica, action) in actions {
             self.update_delivery_state(|state, _| match (action, state.replicas.get(&replica)) {
                 (ProbeAction::SendEcho, Some(sender)) => sender.send_started_echo(),
