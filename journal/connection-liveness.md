@@ -9,25 +9,37 @@
 | The resumption's test: open a second connection, and keep the first until that answers | The dead replica would still count as connected, and the catalog would keep asking it. Not built |
 | **An `Echo`, and the end of the connection after 12 s without any byte** | Replicas of 0.5.0 already answer it |
 
-An echo follows a handshake, a message without a reply, each periodic `Status`, and 60 s of silence. The last replaces TCP's keepalive probe and the replica's `Probe` after 120 s.
-
 - **No timer of its own.** The poll of the clock, every 2 s, advances the timeouts. A suspension counts as one poll, so a resumed app reads its replies before it closes anything.
 - **The timeout doubles**, up to 96 s, and returns after 5 minutes. Otherwise a replica that needs 12 s to read a connection would get a handshake from every phone, again and again.
-  Resetting it at the first quick reply was my first idea, but the echo after each handshake is nearly always quick.
-- **The echo shares the `Status`'s packet.** Sent at the next poll, a probe would take five packets instead of three; without an echo it took two.
+  Resetting it at the first quick reply was my first idea, but the echo after a handshake is nearly always quick.
 
-| The tester's scripts, one run each | 0.5.0 through nginx | 0.5.0 directly | Now, through nginx |
+| The tester's scripts, one run each | 0.5.0 through nginx | 0.5.0 directly | With echoes, through nginx |
 | --- | --- | --- | --- |
 | Refusals after both replicas of a cell's phones lose power | 979 s | 31 s | 20 s |
 | Idle phones store a clip after a power failure of all replicas | Not in 200 s | 40 s | 38 s |
 
-**Cost.** In a match, two more messages per phone in 10 s. By arithmetic that is 1,800 a second on each of five replicas with 45,000 running phones.
+## When a phone probes
 
-Release builds of 0.5.0 and of all changes of this release, alternately, three runs each. Each run had ten idle phones of each kind for 120 s; the cells have the median and the range.
+At first, an echo followed each handshake, each periodic `Status`, and each message whose reply was missing at a poll. Arithmetic gave 900 echoes a second on a replica with 20 cells; 100,000 real phones sent 1,945.
+Most messages have no reply, and a report's acknowledgment is often under way at a poll. Now a connection gets only what its other traffic has not shown. The *period* is 10 s times the replicas per phone.
 
-| Idle phone | 0.5.0 | Now |
+| Message | When | What it shows |
 | --- | --- | --- |
-| With a radio link, CPU µs/s | 91.5 (91.5 to 96.4) | 98.5 (96.6 to 116.7) |
-| Without one | 81.8 (75.0 to 82.4) | 80.8 (77.2 to 95.2) |
+| `Status` | Nothing was sent to the planner, or no `Status` to a standby, for a period. Also to the most silent replica, if that holds for all of them for 10 s | To the replica, that the app runs. To the phone, a connection that the replica has closed |
+| `Echo` to the planner | No byte has arrived on the connection for a period | A dead planner, after at most a period and 12 s, as before |
+| `Echo` to a standby | The same, but only while the planner's echo is unanswered. Otherwise after 60 s | That both are dead, in the same time. Only then does the phone need a third replica |
+| `Echo` to any replica | A message that needs a reply, or a `CheckConnection`, has had none for a whole poll. The timeout is that much shorter | The same 12 to 14 s as before |
+| `Echo` after a handshake | It is the first measurement of the round trip, or has raised it. Also once a period while that is 200 ms above the venue's | [A slow handshake](bugs/slow-handshake-refuses-forever.md) |
 
-The host was contended during the run with both maxima. A phone with a radio link wakes 1.75 instead of 1.65 times a second.
+Outside a match and without a radio link or a subscriber, there are no periodic messages, and any message without a reply causes an echo, as before.
+
+**Cost.** A standby that dies alone behind a proxy, or hangs, is found after up to 72 s instead of 32 s. The phone does nothing with that knowledge: it connects to no further replica while its planner works, and a restart sends `CheckConnection`.
+A dead planner is found within a period and 12 s of a lost `Close` or `Status`, instead of 14 s.
+
+| Not built | Why |
+| --- | --- |
+| The planner's datagrams count as received bytes | It would save a sharer's echoes, about 2 messages per request by arithmetic. A failure of that one connection alone would then last 72 s |
+| A standby's `Status` every 60 s | A standby would keep the connections of suspended apps for 67 s instead of 27 s, and it is short of files |
+| One message instead of `Status` and `Echo` | Only idle phones that do not share send both, in one packet. It needs a capability, because a planner counts no echo when it tests whether it is isolated |
+
+[lease-messages.md](lease-messages.md) has the counts, and [idle-phone-cost.md](idle-phone-cost.md) the phones' CPU time.
