@@ -6,7 +6,6 @@ Suspicions of independent model testers and developers that no test has confirme
 
 | Area | Suspicion |
 | --- | --- |
-| Stalls | The stored workload `origin-restores-reserve-1000834` has late requests with the scenario seeds 1000838 and 1000839, also at d54ec849. They were not traced |
 | Untrusted phones | Multicast senders are unauthenticated, and three colluding reporters exclude an honest sender. A phone can invent requests for the totals |
 | Origins' connections | In one run with 24 origins, placement's relays held three connections per phone. Their open fetches have since been limited, which no large run has checked |
 | Keys | After a rotation whose keys were not installed and a restore without origins, a recovery token got 401 once |

@@ -79,7 +79,9 @@ impl GrantIssuer {
         }
         // What exceeds the origin's cap would wait there, and block it after the bus has recovered.
         let share_rate = cell.envelope.origin_share_rate;
-        let rates = rates.map(|rate| rate.min(share_rate * f64::from(cell.parameters.cell_count)));
+        let cap_rate = share_rate * f64::from(cell.parameters.cell_count);
+        let exceeds_cap = rates[Class::Deadline as usize] * HEADROOM > cap_rate;
+        let rates = rates.map(|rate| rate.min(cap_rate));
         let deadline_rate = rates[Class::Deadline as usize];
         let elapsed_s = (now - std::mem::replace(&mut self.issued_at, now)).as_secs_f64();
         self.advance_count =
@@ -97,10 +99,13 @@ impl GrantIssuer {
             // The rate for a few last pieces is too low to make up in time for the minimum size of the previous grant.
             let max_advance_count =
                 deadline_rate * GRANT_TIME_S + f64::from(work.time_left_s < OUTCOME_TIME_S) * MIN_GRANT_PIECES;
+            // Grants to unmeasured links are the most urgent ones, so those of a whole cell would block a small origin.
+            let is_paced_by_link = work.is_link_bound
+                && !(exceeds_cap && cell.get_link(cell.requests[work.part.request].phone).piece_rate.is_none());
             // The pieces that may be open, and those that count against that limit.
             let (window, used_count) = match work.class {
                 // The link sets the pace, and admission has booked its rate.
-                Class::Deadline if work.is_link_bound => (f64::INFINITY, 0.0),
+                Class::Deadline if is_paced_by_link => (f64::INFINITY, 0.0),
                 Class::Deadline if work.is_starting_playback => {
                     (share_rate.max(deadline_rate) * GRANT_TIME_S, self.open.count_covered(now, cell, work, true))
                 }
@@ -141,7 +146,7 @@ impl GrantIssuer {
                 let (mut work, count) = (*work, if is_probe { 1.0 } else { count });
                 work.is_relayed &= !is_probe;
                 let deferred_count = self.issue_work(now, cell, (&work, due_at), count as usize, outputs);
-                let is_paced = work.class == Class::Deadline && !work.is_link_bound;
+                let is_paced = work.class == Class::Deadline && !is_paced_by_link;
                 self.advance_count += f64::from(is_paced) * (count - deferred_count as f64);
             }
         }

@@ -226,6 +226,13 @@ fn stored_stress_failures_pass() {
     });
 }
 
+/// journal/bugs/unmeasured-links-block-origin.md
+#[test]
+fn grants_during_a_radio_stall_do_not_block_a_small_origin() {
+    let name = "stress/origin-restores-reserve-1000834";
+    assert_promises_and_share(&load_workload(name), Scheme::Coded, 8, 0.4, name);
+}
+
 /// The served share of this stress workload varies by 2 points with the seed, around a mean of 42%.
 const TWO_STALLS_NAME: &str = "two-stalls-801287";
 
