@@ -149,6 +149,18 @@ fn optional_acknowledgment_is_sent_only_to_shorten_an_outdated_interval() {
 }
 
 #[test]
+fn cell_whose_phones_often_stall_gets_every_report() {
+    let mut cell = start_requests(40);
+    let ack_intervals = [0, 1, 2, 3, 4].map(|index| {
+        let download = &cell.open[index];
+        let message = PhoneMessage::Progress(Progress { stalled_ms: 1000, ..download.progress.clone() });
+        cell.planner.handle_message(cell.now, download.spec.id.phone, &message, &mut Vec::new());
+        send_report(&mut cell, false, None).unwrap().as_millis()
+    });
+    assert_eq!(ack_intervals, [1200, 1200, 1200, 1200, 0]);
+}
+
+#[test]
 fn request_is_silent_only_after_its_announced_interval_which_is_limited() {
     for (interval_ms, expected_ms) in [(None, 1000), (Some(200), 1000), (Some(1200), 1700), (Some(u16::MAX), 2000)] {
         let mut cell = start_requests(1);

@@ -12,6 +12,10 @@ use crate::request::RequestSlot;
 const CELL_ACK_INTERVAL: Duration = Duration::from_millis(30);
 /// In a cell with fewer requests, every report asks for an acknowledgment.
 const MIN_BUSY_REQUEST_COUNT: usize = 16;
+/// So it does while one request in this many has had a stall of [`MIN_COSTLY_STALL`]. Only a missing report shows a stall,
+/// and the bus serves the phone in vain until then.
+const MAX_REQUESTS_PER_STALL: usize = 8;
+const MIN_COSTLY_STALL: Duration = Duration::from_millis(500);
 
 impl Planner {
     /// Returns the answer to `progress`, a report of request `slot`, if its phone needs one.
@@ -35,11 +39,17 @@ impl Planner {
         // A phone that announces its intervals adds the periodic piece sets itself.
         let is_piece_set_due =
             progress.interval_ms.is_none() && now - request.reports.piece_set_reported_at > PIECE_SET_INTERVAL;
-        is_needed.then_some(CoordinatorMessage::ProgressAck {
+        is_needed.then(|| CoordinatorMessage::ProgressAck {
             epoch: self.epoch,
             serial: progress.serial,
             is_piece_set_requested: is_supply_short || is_piece_set_due,
-            ack_interval: Some(ack_interval),
+            ack_interval: Some(if self.are_stalls_frequent() { Duration::ZERO } else { ack_interval }),
         })
+    }
+
+    fn are_stalls_frequent(&self) -> bool {
+        let requests =
+            self.cell.requests.iter().filter(|(_, request)| request.delivery.recovery_time >= MIN_COSTLY_STALL);
+        MAX_REQUESTS_PER_STALL * requests.count() >= self.cell.queue.len()
     }
 }
