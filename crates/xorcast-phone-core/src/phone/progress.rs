@@ -245,10 +245,11 @@ impl Phone {
         let urgency = self.get_urgency(now, &self.accepted_requests[index]);
         let state = &mut self.accepted_requests[index].progress;
         let is_acknowledged = state.unacknowledged_since.is_none_or(|since| since == now);
+        let is_relaxed = self.link.progress_pace == ProgressPace::Relaxed || !self.link.ack_interval.is_zero();
         let interval = match (urgency, self.link.progress_pace) {
             (Urgency::Playback, _) => URGENT_PROGRESS_INTERVAL,
             (Urgency::Slack { .. }, ProgressPace::Minimal) => MAX_PROGRESS_INTERVAL,
-            (Urgency::Slack { .. }, ProgressPace::Relaxed) if is_acknowledged => MAX_PROGRESS_INTERVAL,
+            (Urgency::Slack { .. }, _) if is_relaxed && is_acknowledged => MAX_PROGRESS_INTERVAL,
             _ => PROGRESS_INTERVAL,
         };
         state.next_report_at = state.filter.get_due_time().min(now + interval);
