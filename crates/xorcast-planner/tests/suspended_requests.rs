@@ -130,3 +130,13 @@ fn ledger_keeps_the_load_of_suspended_requests_for_30_s_and_no_longer() {
     cell.run_for(1.5, 0.0);
     assert_eq!(get_booked_rate(&cell), 0);
 }
+
+/// journal/bugs/abandoned-request-loses-allowances.md
+#[test]
+fn request_that_is_abandoned_between_rounds_keeps_its_allowances() {
+    let mut cell = create_cell(1, 0);
+    assert_eq!(send_requests(&mut cell, 0..1), 1);
+    let id = cell.open[0].spec.id;
+    cell.planner.abandon_request(cell.now, id);
+    assert!(!cell.planner.has_request(id) && cell.planner.is_returning(id));
+}

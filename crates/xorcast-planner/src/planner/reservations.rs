@@ -133,10 +133,10 @@ impl Planner {
         self.departed_requests.iter_mut().rev().take(released_count).for_each(|request| request.is_released = true);
     }
 
-    /// Removes an overdue request whose phone is silent. Unlike [`Self::close_request`], it keeps a reservation.
+    /// Removes an overdue request whose phone is silent. Unlike [`Self::close_request`], it keeps a reservation
+    /// and the allowances.
     pub fn abandon_request(&mut self, now: Timestamp, id: RequestId) {
-        self.record_silent_requests(now, |request| request.id == id);
-        self.close_request(id);
+        self.remove_silent_requests(now, |request| request.id == id);
     }
 
     /// Returns whether the planner has any request or reservation.
