@@ -14,20 +14,13 @@ use xorcast_proto::{CoordinatorMessage, PhoneId, Timestamp};
 
 use super::context::Context;
 use super::path_monitor::PathMonitor;
+use super::renewal_pace::RenewalPace;
 use super::warm_up::WarmUp;
 
-/// A renewal is requested this long, plus one round trip, before the lease expires.
-const RENEWAL_MARGIN: Duration = Duration::from_millis(900);
-/// An order requests a renewal up to this much earlier, which saves a message.
-const EARLY_RENEWAL_WINDOW: Duration = Duration::from_millis(1500);
-/// Leases that start together are renewed over this period.
-const RENEWAL_SPREAD: Duration = Duration::from_secs(2);
 /// A request is repeated after one round trip and this long.
 const RETRY_DELAY: Duration = Duration::from_millis(350);
 /// A datagram and its repetition on the connection.
 const MAX_UNANSWERED_COUNT: u32 = 2;
-/// Orders ask their senders for up to this many renewals per second before they are due, which reveals suspended senders.
-const CHECKS_PER_SECOND: u32 = 200;
 /// A sender's answer is overdue this long after its last round trip.
 const ANSWER_TOLERANCE: Duration = Duration::from_millis(100);
 /// A cell that has been idle admits and plans once this share of its responsive sharers has a lease.
@@ -79,8 +72,7 @@ pub(super) struct Leases {
     /// The number of leases that the cell renews. It only rises until the renewals stop.
     selection_limit: usize,
     poll: Option<Poll>,
-    /// An order requests a renewal if the last one is this old.
-    check_interval: Duration,
+    pace: RenewalPace,
     pub(super) path: PathMonitor,
 }
 
@@ -91,7 +83,7 @@ impl Leases {
             leases: FxHashMap::default(),
             selection_limit: usize::MAX,
             poll: None,
-            check_interval: LEASE_DURATION,
+            pace: RenewalPace { check_interval: LEASE_DURATION, ..RenewalPace::new(0) },
             path: PathMonitor::default(),
         }
     }
@@ -163,9 +155,10 @@ impl Leases {
             lease.round_trip = now - requested_at;
         }
         let round_trip = lease.round_trip.max(context.shared.config.parameters.control_rtt());
-        let mut margin = (RENEWAL_MARGIN + round_trip).min(LEASE_DURATION / 2);
+        let usual_delay = context.shared.load_control.get_usual_delay();
+        let mut margin = (self.pace.margin.max(RETRY_DELAY + 2 * usual_delay) + round_trip).min(LEASE_DURATION / 2);
         if lease.expires_at <= now {
-            margin += RENEWAL_SPREAD.mul_f64(context.shared.random.f64());
+            margin += self.pace.spread.mul_f64(context.shared.random.f64());
         }
         (lease.expires_at, lease.unanswered_count, lease.answer_due_at) = (expires_at, 0, None);
         lease.next_request_at = if now < expires_at { (expires_at - margin).max(now + RETRY_DELAY) } else { now };
@@ -183,8 +176,8 @@ impl Leases {
     /// Returns the time that an order to `phone` carries, if its lease is nearly due for renewal.
     pub(super) fn request_with_order(&mut self, context: &Context, phone: PhoneId) -> Option<Timestamp> {
         let lease = self.leases.get_mut(&phone)?;
-        let is_due = context.now + EARLY_RENEWAL_WINDOW >= lease.next_request_at
-            || context.now + LEASE_DURATION >= lease.expires_at + self.check_interval;
+        let is_due = context.now + self.pace.early_window >= lease.next_request_at
+            || context.now + LEASE_DURATION >= lease.expires_at + self.pace.check_interval;
         (lease.unanswered_count == 0 && is_due).then(|| {
             lease.record_request(context, &mut self.path);
             context.now
@@ -253,7 +246,7 @@ impl Leases {
             let answered_lease = self.leases.get_mut(&phone).filter(|lease| lease.unanswered_count == 0);
             answered_lease.into_iter().for_each(|lease| lease.next_request_at = now);
         }
-        self.check_interval = Duration::from_secs(self.count_responsive_phones() as u64) / CHECKS_PER_SECOND;
+        self.pace = RenewalPace::new(self.count_responsive_phones());
         let is_due = |lease: &Lease| {
             lease.is_selected
                 && lease.next_request_at <= now

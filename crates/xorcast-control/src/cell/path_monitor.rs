@@ -13,6 +13,8 @@ use xorcast_proto::{PhoneId, Timestamp};
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
 /// This many consecutive requests must be overdue, because some phones have crashed.
 const MIN_OVERDUE_COUNT: usize = 10;
+/// Their delay counts from at most this long after the first one, so that rarer requests do not postpone a pause.
+const MAX_OVERDUE_SPAN: Duration = Duration::from_millis(50);
 /// When pauses have exceeded the time between them by this much, the round trip counts as the usual one.
 const MAX_NET_PAUSE: Duration = Duration::from_millis(1500);
 /// Each faster answer moves the usual round trip by the difference divided by this.
@@ -55,7 +57,9 @@ impl PathMonitor {
     }
 
     pub(super) fn is_delayed(&self, now: Timestamp) -> bool {
+        let is_overdue = |(&time, usual): (&Timestamp, Duration)| time + usual < now;
         self.get_queue_delay(now) > MAX_QUEUE_DELAY
+            && self.open_requests.get(MIN_OVERDUE_COUNT - 1).zip(self.usual_round_trip).is_some_and(is_overdue)
     }
 
     /// Returns the phones to ask now, in case the overdue requests all went to phones that have crashed.
@@ -66,7 +70,8 @@ impl PathMonitor {
 
     fn get_queue_delay(&self, now: Timestamp) -> Duration {
         let oldest = self.open_requests.get(MIN_OVERDUE_COUNT - 1).zip(self.usual_round_trip);
-        oldest.map_or(Duration::ZERO, |(&time, usual)| now - (time + usual))
+        oldest
+            .map_or(Duration::ZERO, |(&time, usual)| now - (time.min(self.open_requests[0] + MAX_OVERDUE_SPAN) + usual))
     }
 
     pub(super) fn handle_tick(&mut self, now: Timestamp) {
@@ -124,6 +129,24 @@ mod tests {
         let pauses_ms =
             list_pauses_ms(|time_ms| Some(if (1000..1900).contains(&time_ms) { 1940 - time_ms } else { 40 }));
         assert!((750..800).contains(&pauses_ms[1]) && pauses_ms.iter().sum::<u64>() == pauses_ms[1], "{pauses_ms:?}");
+    }
+
+    #[test]
+    fn pause_starts_as_early_with_70_requests_per_second_as_with_200() {
+        let find_pause_start_ms = |interval_ms: u64| {
+            let (mut monitor, at_ms) = (PathMonitor::default(), |time_ms: u64| Timestamp(time_ms * 1000));
+            monitor.record_answer(at_ms(40), PhoneId(1), at_ms(0));
+            for time_ms in 0..1000 {
+                if time_ms % interval_ms == 0 {
+                    monitor.record_request(at_ms(1000 + time_ms));
+                }
+                if monitor.is_delayed(at_ms(1000 + time_ms)) {
+                    return Some(time_ms);
+                }
+            }
+            None
+        };
+        assert_eq!([5, 14].map(find_pause_start_ms), [Some(186), Some(191)]);
     }
 
     #[test]
