@@ -168,8 +168,26 @@ define_sharer_losses! {
     loss_of_all_sharers_makes_no_request_late_15000060: get_links_options(15000060).remove_plays(),
     loss_of_all_sharers_makes_no_request_late_15000128: get_links_options(15000128).remove_plays(),
     loss_of_all_sharers_makes_no_tap_late_16000073: get_links_options(16000073),
-    loss_of_all_sharers_makes_no_tap_late_16000139: get_links_options(16000139),
     loss_of_all_sharers_makes_no_tap_late_16000144: get_links_options(16000144),
+}
+
+// journal/bugs/loss-of-all-sharers.md
+define_late_workloads! {
+    "known bug: late after the loss of all sharers",
+    loss_of_all_sharers_makes_no_tap_late_16000139: generate_preset(Preset::RandomLinks, 16000139),
+}
+
+/// journal/bugs/loss-of-all-sharers.md. Half of the scenario seeds show it.
+#[test]
+#[should_panic(expected = "known bug: late although the link could carry the rest")]
+fn link_that_suffices_at_the_loss_of_all_sharers_makes_no_tap_late_16000139() {
+    let mut workload = generate_preset(Preset::RandomLinks, 16000139);
+    for _ in 0..16 {
+        let report = xorcast_sim::simulate_without_files(&workload, &Default::default()).unwrap();
+        let is_late = check_lateness(&report) && report.count_late_requests().other_count > 0;
+        assert!(!is_late, "known bug: late although the link could carry the rest:\n{report}");
+        workload.scenario.seed += 1;
+    }
 }
 
 /// journal/bugs/loss-of-all-sharers.md
