@@ -15,8 +15,7 @@ use xorcast_phone_core::{
 };
 use xorcast_proto::timing::HANDSHAKE_ROUND_TRIPS;
 use xorcast_proto::{
-    CatalogMessage, CatalogRequest, CellId, FillReport, ListingSummary, PeerProtocol, PhoneMessage, ReplicaIndex,
-    Timestamp,
+    CatalogMessage, CatalogRequest, CellId, FillReport, ListingSummary, PhoneMessage, ReplicaIndex, Timestamp,
 };
 use xorcast_sim::ExternalVenue;
 use xorcast_workload::{EventKind, Workload};
@@ -309,7 +308,7 @@ impl<'a> Connections<'a> {
             self.phones[index].liveness.record_received_bytes(replica);
         }
         match event {
-            RelayEvent::Connected(protocol) => self.handle_connection(index, is_standby, &protocol),
+            RelayEvent::Connected => self.handle_connection(index, is_standby),
             RelayEvent::Message(message) | RelayEvent::Datagram(message) => {
                 if let Some(message) = self.venue.receive_message(index, self.get_replica(is_standby), message) {
                     self.handle_session_message(index, is_standby, message);
@@ -324,7 +323,7 @@ impl<'a> Connections<'a> {
         }
     }
 
-    fn handle_connection(&mut self, index: usize, is_standby: bool, protocol: &PeerProtocol) {
+    fn handle_connection(&mut self, index: usize, is_standby: bool) {
         self.handshake_count += 1;
         self.get_connection(index, is_standby).state = ConnectionState::Open;
         let (replica, round_trip, mut needs_echo) =
@@ -336,7 +335,7 @@ impl<'a> Connections<'a> {
             self.send_echo(index, is_standby);
         }
         // Only the planner's connection has the phone's own ID, which the placement needs.
-        self.venue.open_session(index, self.get_replica(is_standby), protocol, !is_standby);
+        self.venue.open_session(index, self.get_replica(is_standby), !is_standby);
     }
 
     fn handle_session_message(&mut self, index: usize, is_standby: bool, message: SessionMessage) {

@@ -13,7 +13,7 @@ use tokio::process::{Child, Command};
 use tokio::sync::mpsc;
 use xorcast_config::{ClusterConfig, ServerRole};
 use xorcast_net::{ConfigFile, Connector, DatagramClient, MessageSender, split_stream};
-use xorcast_proto::{CoordinatorMessage, PeerProtocol, PhoneMessage, ReplicaIndex, Timestamp};
+use xorcast_proto::{CoordinatorMessage, PhoneMessage, ReplicaIndex, Timestamp};
 
 const MAX_MESSAGE_BYTES: usize = 16 << 20;
 const MAX_QUEUED_BYTES: usize = 1 << 30;
@@ -49,7 +49,7 @@ pub enum RelayCommand {
 #[derive(Encode, Decode)]
 pub enum RelayEvent {
     #[n(0)]
-    Connected(#[n(0)] PeerProtocol),
+    Connected,
     #[n(1)]
     Message(#[n(0)] CoordinatorMessage),
     #[n(2)]
@@ -152,7 +152,7 @@ async fn run_connection(
     let address = &config.coordinators[replica].phone_address;
     let connector = Connector::for_phone(config, ServerRole::Coordinator, token.into())?;
     let (mut reader, writer) = connector.connect(address, MAX_MESSAGE_BYTES).await?;
-    send_event(RelayEvent::Connected(reader.get_peer_protocol().clone()));
+    send_event(RelayEvent::Connected);
     let (sender, datagrams) = (writer.spawn_sender(MAX_MESSAGE_BYTES), DatagramClient::new(Default::default()));
     let send_messages = async {
         while let Some(message) = messages.recv().await {

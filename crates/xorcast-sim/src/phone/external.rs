@@ -3,7 +3,7 @@
 use xorcast_control::Session;
 use xorcast_phone_core::placement::Placement;
 use xorcast_phone_core::{Output, Phone};
-use xorcast_proto::{PeerProtocol, ReplicaIndex, Timestamp};
+use xorcast_proto::{ReplicaIndex, Timestamp};
 
 use super::PhoneNode;
 use crate::runtime::Runtime;
@@ -30,7 +30,6 @@ impl PhoneNode {
         &mut self,
         now: Timestamp,
         replica: ReplicaIndex,
-        _protocol: &PeerProtocol,
         carries_placement: bool,
         runtime: &mut Runtime,
     ) {
@@ -38,11 +37,7 @@ impl PhoneNode {
         // The session only marks the connection as open.
         let session = Session::open(&runtime.context.parameters, self.id, now.0, &mut Vec::new());
         process.sessions[usize::from(replica.0)] = Some(session);
-        let round_trip = 2 * runtime.context.get_delay(self.id);
-        self.call_phone(now, runtime, |phone, outputs| {
-            phone.record_round_trip(now, round_trip, outputs);
-            phone.handle_replica_connected(now, replica, outputs)
-        });
+        self.call_phone(now, runtime, |phone, outputs| phone.handle_replica_connected(now, replica, outputs));
         self.placement.machine.set_replica_connected(replica, carries_placement);
         self.poll_placement(now, runtime);
     }

@@ -10,7 +10,7 @@ use xorcast_coding::SigningKey;
 use xorcast_control::Command;
 use xorcast_phone_core::placement::Placement;
 use xorcast_phone_core::{Output, Phone, RoutedMessage, SessionMessage, route_message};
-use xorcast_proto::{Assignment, CoordinatorMessage, PeerProtocol, PhoneId, PhoneMessage, ReplicaIndex, Timestamp};
+use xorcast_proto::{Assignment, CoordinatorMessage, PhoneId, PhoneMessage, ReplicaIndex, Timestamp};
 use xorcast_workload::{EventKind, Workload, WorkloadError};
 
 use super::Venue;
@@ -139,15 +139,9 @@ impl<'a> ExternalVenue<'a> {
     }
 
     /// The phone's placement uses the connection only with `carries_placement`.
-    pub fn open_session(
-        &mut self,
-        index: usize,
-        replica: ReplicaIndex,
-        protocol: &PeerProtocol,
-        carries_placement: bool,
-    ) {
+    pub fn open_session(&mut self, index: usize, replica: ReplicaIndex, carries_placement: bool) {
         self.update_node(index, |node, now, runtime| {
-            node.open_external_session(now, replica, protocol, carries_placement, runtime)
+            node.open_external_session(now, replica, carries_placement, runtime)
         });
     }
 
