@@ -11,7 +11,6 @@ use crate::cell::Cell;
 use crate::clip::ClipSlot;
 use crate::matcher::Matcher;
 use crate::request::{RequestSlot, Stage};
-use crate::segments::Part;
 
 pub const MAX_GROUP_SIZE: usize = 6;
 /// A round's time grows with the pool, and plays keep several times as many requests open as downloads do. Above this
@@ -66,11 +65,6 @@ impl Member {
 
     pub fn has_segment(self, segment: usize) -> bool {
         self.get_segments() >> segment & 1 == 1
-    }
-
-    pub fn iterate_parts(self) -> impl Iterator<Item = Part> {
-        let segments = (0..MAX_SEGMENTS).filter(move |&segment| self.has_segment(segment));
-        segments.map(move |segment| Part { request: self.get_request(), segment })
     }
 
     /// Returns the first of the [`SEGMENT_SET_COUNT`] entries of `request` in a table of values.
@@ -158,6 +152,9 @@ impl Group {
         self.0.iter().fold(false, |is_any, member| is_any | (member.get_row() != 0) & (member.get_segments() == 0))
     }
 }
+
+/// For each clip of a group, a bit set of its segments.
+pub type TermSegments = ArrayVec<(ClipSlot, u8), MAX_GROUP_SIZE>;
 
 /// A Bloom filter of requests. A scan for a few requests skips most groups by theirs.
 pub type Signature = u64;
@@ -293,14 +290,14 @@ impl GroupPool {
         self.groups[index] = group;
     }
 
-    /// Removes the combination of segments in `parts` from the group at `index`. Its other combinations remain, and
+    /// Removes the combinations of the segments in `terms` from the group at `index`. Its other combinations remain, and
     /// need one group for each clip with a further segment.
-    pub fn exclude_parts(&mut self, cell: &Cell, index: usize, parts: &[Part]) {
+    pub fn exclude_segments(&mut self, cell: &Cell, index: usize, terms: &TermSegments) {
         let (mut rest, mut remainders) = (self.groups[index], ArrayVec::<_, MAX_GROUP_SIZE>::new());
-        for part in parts {
-            let (clip, mut remainder) = (cell.requests[part.request].clip, rest);
-            remainder.retain_segments(cell, clip, !(1 << part.segment));
-            rest.retain_segments(cell, clip, 1 << part.segment);
+        for &(clip, segments) in terms {
+            let mut remainder = rest;
+            remainder.retain_segments(cell, clip, !segments);
+            rest.retain_segments(cell, clip, segments);
             remainders.push(remainder);
         }
         remainders.sort_by_key(Group::is_exhausted);

@@ -10,7 +10,7 @@ use xorcast_proto::{MAX_TERMS, PieceIndex};
 use crate::bits;
 use crate::cell::Cell;
 use crate::clip::{Clip, ClipSlot};
-use crate::groups::{Group, SenderList};
+use crate::groups::{Group, SenderList, TermSegments};
 use crate::phones::PhoneSlot;
 use crate::request::{Request, RequestSlot};
 use crate::segments::Part;
@@ -24,6 +24,15 @@ const SCARCE_CANDIDATE_COUNT: f64 = 1.5;
 pub struct Match {
     pub sender: PhoneSlot,
     pub terms: ArrayVec<(ClipSlot, PieceIndex), MAX_TERMS>,
+}
+
+impl Match {
+    /// Returns the part that the transmission has a piece of for `request`, which must request one of its clips.
+    pub fn get_part(&self, cell: &Cell, request: RequestSlot) -> Part {
+        let clip = cell.requests[request].clip;
+        let &(_, piece) = self.terms.iter().find(|term| term.0 == clip).expect("each member's clip has a term");
+        Part { request, segment: cell.clips[clip].segments.get_segment(piece) }
+    }
 }
 
 /// The pieces that can be one term.
@@ -126,13 +135,17 @@ impl Matcher {
         self.role_group.is_none_or(|(clip, role_group)| cell.clips[clip].get_role_group(phone) == Some(role_group))
     }
 
-    /// Limits each term of the loaded group to the segment that `parts` has for its clip.
-    pub fn select_segments(&mut self, cell: &Cell, parts: &[Part]) {
+    /// Limits each term of the loaded group to the segments that `selected` has for its clip.
+    pub fn select_segments(&mut self, cell: &Cell, selected: &TermSegments) {
         for term in &mut self.terms[..self.term_count] {
-            let part = parts.iter().find(|part| cell.requests[part.request].clip == term.clip);
-            let mask = cell.clips[term.clip].segments.get_mask(part.expect("each clip has a part").segment);
-            std::mem::swap(&mut term.pieces, &mut self.piece_set);
-            term.piece_count = bits::assign_common(&mut term.pieces, &self.piece_set, mask);
+            let &(_, segments) = selected.iter().find(|(clip, _)| *clip == term.clip).expect("each clip has segments");
+            self.piece_set.clear();
+            self.piece_set.resize(term.pieces.len(), 0);
+            for segment in bits::iterate(&[segments.into()]) {
+                bits::unite(&mut self.piece_set, cell.clips[term.clip].segments.get_mask(segment));
+            }
+            bits::intersect(&mut term.pieces, &self.piece_set);
+            term.piece_count = bits::count_common(&term.pieces, &term.pieces);
         }
     }
 
@@ -154,6 +167,19 @@ impl Matcher {
         sender_count > 0
     }
 
+    /// Returns the phones that have not been ruled out as senders for the loaded group.
+    pub fn get_senders(&self) -> &[u64] {
+        &self.senders
+    }
+
+    /// Like [`Self::load_senders`] with all sharers, for the pieces that the last [`Self::match_plain`] has left.
+    pub fn load_plain_senders(&mut self, cell: &Cell, clip: ClipSlot) {
+        let term = &mut self.terms[0];
+        (term.clip, term.piece_count) = (clip, bits::count_common(&term.pieces, &term.pieces));
+        self.term_count = 1;
+        self.load_senders(cell, cell.phones.get_sharers());
+    }
+
     /// Returns the loaded group's possible senders, or none if they are too many.
     pub fn list_senders(&self) -> SenderList {
         let is_short = bits::count_common(&self.senders, &self.senders) as usize <= SenderList::new().capacity();
@@ -168,14 +194,6 @@ impl Matcher {
         self.last_sender = None;
         senders.iter().for_each(|&phone| bits::insert(&mut self.senders, phone.into()));
         bits::intersect(&mut self.senders, phones);
-    }
-
-    /// Like [`Self::take_match`], but only from the sender of the last match or from one in `preferred`.
-    pub fn take_preferred_match(&mut self, cell: &Cell, preferred: &[u64]) -> Option<Match> {
-        self.repeat_match().or_else(|| {
-            bits::intersect(&mut self.senders, preferred);
-            self.take_match(cell, preferred)
-        })
     }
 
     /// Takes a further transmission of the loaded group from `last_sender`.
@@ -195,23 +213,27 @@ impl Matcher {
         Some(Match { sender, terms })
     }
 
-    /// Takes a transmission of the loaded group from the next possible sender that has one, `preferred` ones first.
-    pub fn take_match(&mut self, cell: &Cell, preferred: &[u64]) -> Option<Match> {
-        while let Some(sender) = select_sender(cell, &self.senders, preferred, &mut self.random) {
+    /// Takes a transmission of the loaded group from the sender of the last one, or else from the next possible sender
+    /// that has one. That is one in `preferred`, unless there is none and `may_add_sender`.
+    pub fn take_match(&mut self, cell: &Cell, preferred: &[u64], may_add_sender: bool) -> Option<Match> {
+        loop {
+            if let Some(found) = self.repeat_match() {
+                return Some(found);
+            }
+            let sender = match may_add_sender {
+                true => select_sender(cell, &self.senders, preferred, &mut self.random)?,
+                false => bits::find_last_common(&self.senders, preferred)?,
+            };
             bits::remove(&mut self.senders, sender);
             let is_holder = self.is_in_role_group(cell, sender)
                 && self.terms[..self.term_count]
                     .iter_mut()
                     .all(|term| term.load_sender(&cell.clips[term.clip], sender));
             self.last_sender = is_holder.then_some(sender);
-            if let Some(found) = self.repeat_match() {
-                return Some(found);
-            }
         }
-        None
     }
 
-    /// Returns up to `limit` plain transmissions for `target`, from few senders, and from those in `preferred` first.
+    /// Returns up to `limit` plain transmissions for `target`, from the senders in `preferred` and at most one other.
     ///
     /// It prefers pieces that the clip's other requesters also lack, then pieces that no XOR partner holds.
     pub fn match_plain(
@@ -220,7 +242,7 @@ impl Matcher {
         target: Part,
         limit: usize,
         preferred: &[u64],
-        may_add_sender: bool,
+        mut may_add_sender: bool,
     ) -> Vec<Match> {
         let Request { clip: clip_slot, ref unsent, .. } = cell.requests[target.request];
         let (clip, set) = (&cell.clips[clip_slot], &mut self.terms[0].pieces);
@@ -255,6 +277,7 @@ impl Matcher {
                         bits::remove(set, piece);
                         continue;
                     };
+                    may_add_sender = bits::contains(preferred, sender);
                     (sender, Some(piece))
                 }
             };

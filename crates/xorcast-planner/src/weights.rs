@@ -12,8 +12,8 @@ use xorcast_proto::MAX_SEGMENTS;
 use xorcast_proto::timing::PROGRESS_INTERVAL;
 
 use crate::cell::Cell;
-use crate::clip::Clip;
-use crate::groups::{Group, MAX_GROUP_SIZE, Member, SEGMENT_SET_COUNT};
+use crate::clip::{Clip, ClipSlot};
+use crate::groups::{Group, MAX_GROUP_SIZE, Member, SEGMENT_SET_COUNT, TermSegments};
 use crate::request::{Request, RequestSlot};
 use crate::segments::Part;
 
@@ -38,6 +38,9 @@ const PLAY_PACE_EXPONENT: f64 = 0.6;
 /// The urgency is the square root of the pieces left over those that an even pace leaves. Without this limit it would
 /// grow without bound at the due time.
 const MAX_URGENCY: f32 = 2.0;
+/// A term of an XOR may come from any segment that has this share of its best segment's value. A sender holds few
+/// pieces of each one.
+const MIN_SEGMENT_VALUE_RATIO: f32 = 0.9;
 
 /// On a lightly loaded bus, a segment waits for partners if [`estimate_price`] is below this (journal/waiting-for-partners.md).
 const MAX_WAITING_PRICE: f64 = 0.85;
@@ -76,6 +79,15 @@ struct Pace {
     is_deferred: bool,
     /// Whether plain transmissions are limited to the even pace.
     expects_partners: bool,
+}
+
+/// The segments from which an XOR takes its pieces.
+pub struct Selection {
+    /// Only its eligible segments are selected.
+    pub target: RequestSlot,
+    /// The value of an XOR of each term's best segment.
+    pub value: f32,
+    pub terms: TermSegments,
 }
 
 #[derive(Debug, Default)]
@@ -172,37 +184,47 @@ impl Weights {
         self.values[part.to_index()]
     }
 
-    /// Returns the target of an XOR for `group`, which is its most valuable eligible part, and each member's part.
-    /// The requesters of a clip get one segment: the target's, or the most valuable one that they all need.
-    pub fn select_parts(
-        &self,
-        cell: &Cell,
-        group: &Group,
-        is_eligible: impl Fn(&Part) -> bool,
-    ) -> Option<(Part, ArrayVec<Part, MAX_GROUP_SIZE>)> {
-        let members: ArrayVec<_, MAX_GROUP_SIZE> =
-            group.members().map(|member| (member, cell.requests[member.get_request()].clip)).collect();
-        let (mut parts, mut target) = (ArrayVec::<_, MAX_GROUP_SIZE>::new(), (0.0, None));
-        for &(member, clip) in &members {
-            let mut best = (0.0, None);
-            for part in member.iterate_parts() {
-                let requesters = members.iter().filter(|(_, other_clip)| *other_clip == clip);
-                let value =
-                    requesters.map(|(other, _)| self.get_value(Part { request: other.get_request(), ..part })).sum();
-                if value > best.0 {
-                    best = (value, Some(part));
-                }
-                if value > target.0 && is_eligible(&part) {
-                    target = (value, Some((part, clip)));
+    /// Selects the segments of an XOR for `group`. Its target is the most valuable eligible part. The requesters of a clip
+    /// share one term, whose best segment is the target's, or else the most valuable one that they all need.
+    pub fn select_segments(&self, cell: &Cell, group: &Group, is_eligible: impl Fn(Part) -> bool) -> Option<Selection> {
+        // Each clip, and the sum of its requesters' values for each segment.
+        let mut terms = ArrayVec::<(ClipSlot, [f32; MAX_SEGMENTS]), MAX_GROUP_SIZE>::new();
+        let mut member_terms = ArrayVec::<_, MAX_GROUP_SIZE>::new();
+        for member in group.members() {
+            let (request, clip) = (member.get_request(), cell.requests[member.get_request()].clip);
+            let term_index = terms.iter().position(|&(other, _)| other == clip).unwrap_or(terms.len());
+            if term_index == terms.len() {
+                terms.push((clip, [0.0; MAX_SEGMENTS]));
+            }
+            for (segment, sum) in terms[term_index].1.iter_mut().enumerate() {
+                let value = self.get_value(Part { request, segment });
+                *sum += if member.has_segment(segment) { value } else { f32::NEG_INFINITY };
+            }
+            member_terms.push((request, term_index));
+        }
+        let (mut target_value, mut target) = (0.0, None);
+        for &(request, term_index) in &member_terms {
+            for (segment, &value) in terms[term_index].1.iter().enumerate() {
+                if value > target_value && is_eligible(Part { request, segment }) {
+                    (target_value, target) = (value, Some((request, term_index)));
                 }
             }
-            parts.push(best.1?);
         }
-        let (target, target_clip) = target.1?;
-        for (part, _) in parts.iter_mut().zip(&members).filter(|(_, (_, clip))| *clip == target_clip) {
-            part.segment = target.segment;
+        let (request, target_index) = target?;
+        for segment in (0..MAX_SEGMENTS).filter(|&segment| !is_eligible(Part { request, segment })) {
+            terms[target_index].1[segment] = f32::NEG_INFINITY;
         }
-        Some((target, parts))
+        let mut selection = Selection { target: request, value: 0.0, terms: TermSegments::new() };
+        for (clip, values) in terms {
+            let best_value = values.into_iter().fold(0.0, f32::max);
+            if best_value == 0.0 {
+                return None;
+            }
+            let is_selected = values.map(|value| u8::from(value >= best_value * MIN_SEGMENT_VALUE_RATIO));
+            selection.terms.push((clip, (0..MAX_SEGMENTS).map(|segment| is_selected[segment] << segment).sum()));
+            selection.value += best_value;
+        }
+        Some(selection)
     }
 
     /// Returns the transmissions that `part` can still use.

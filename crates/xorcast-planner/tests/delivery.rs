@@ -244,3 +244,18 @@ fn overdue_requests_of_resumed_phones_make_no_other_request_late() {
     assert_eq!(resumed.count(), suspended_ids.len());
     drain_and_assert_all_served(&mut cell);
 }
+
+/// journal/order-count.md
+#[test]
+fn loaded_reference_cell_fills_its_orders() {
+    let mut cell = MockCell::new(create_reference_parameters(), Default::default(), 600, 2240, 1);
+    cell.run_for(20.0, 1.0);
+    let counts = cell.get_statistics().transmission_counts;
+    let transmission_count: u64 = counts.iter().sum();
+    assert!(transmission_count > 25_000 && counts[0] < transmission_count / 2, "{counts:?}");
+    let mean_length = transmission_count as f64 / cell.order_count as f64;
+    assert!(mean_length > 3.5, "an order has {mean_length} transmissions on average");
+    let max_count = cell.phones.iter().map(|phone| phone.ordered_count).max().unwrap();
+    let mean_count = transmission_count / cell.get_statistics().sharer_count as u64;
+    assert!(max_count < 3 * mean_count, "one phone sends {max_count} transmissions; the mean is {mean_count}");
+}

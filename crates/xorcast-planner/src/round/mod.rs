@@ -1,9 +1,15 @@
 //! Plans one round: it repeatedly takes transmissions from the group or plain multicast of the highest total weight.
+//!
+//! Each sender costs the replica a packet, so a choice is worth less if it needs a further one. A new sender makes the
+//! choices that it can serve compete at their full value again, which fills its order (journal/order-count.md).
+
+mod choices;
 
 use std::collections::BinaryHeap;
 
 use xorcast_proto::{MAX_SEGMENTS, Term, Transmission};
 
+use self::choices::{BlockedChoices, Choice, RankedChoice, Receivers, SenderSet};
 use crate::bits;
 use crate::bus_clock::BusClock;
 use crate::cell::Cell;
@@ -28,58 +34,12 @@ const RANKED_VALUE_RATIO: f32 = 0.85;
 const PLAIN_DISCOUNT: f32 = 0.9;
 /// A sender is preferred until its order has this many transmissions, so that no phone sends a whole round.
 const PREFERRED_ORDER_LENGTH: usize = 24;
-/// Factor on the value of an XOR that needs a further sender, even without a turnaround. Each order wakes a phone.
-const NEW_SENDER_DISCOUNT: f64 = 0.95;
-/// That factor is lower by this much at the least effort, because a replica spends more CPU on an order than on its search.
+/// The airtime that a further sender counts as, besides its turnaround: for plain multicast, for an XOR for two
+/// receivers, and for one for more. The more receivers, the fewer phones can send it, so the less is gained by waiting
+/// for one of them. On a slow bus, which has few orders, these hardly matter.
+const ORDER_COSTS_S: [f64; 3] = [650e-6, 280e-6, 56e-6];
+/// A further sender is worth less by this share at the least effort, because an order costs more CPU than its search.
 const REDUCED_EFFORT_DISCOUNT: f64 = 0.3;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum SenderSet {
-    Any,
-    /// The phones that already have an order in the round, and so need no turnaround.
-    Current,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Choice {
-    /// Plain multicast of pieces that this segment lacks.
-    Plain(Part),
-    /// An index into the group pool.
-    Xor(u32, SenderSet),
-}
-
-/// A choice and its value in one word, so that the heap compares integers. Among equal values, XORs rank above plain
-/// multicast, then higher indexes, then [`SenderSet::Current`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-struct RankedChoice(u64);
-
-impl RankedChoice {
-    const XOR_FLAG: u32 = 1 << 31;
-
-    /// `value` must not be negative, so that its bit pattern sorts like it.
-    fn new(value: f32, choice: Choice) -> Self {
-        let code = match choice {
-            Choice::Plain(part) => part.to_index() as u32,
-            Choice::Xor(index, senders) => Self::XOR_FLAG | index << 1 | u32::from(senders == SenderSet::Current),
-        };
-        Self(u64::from(value.to_bits()) << 32 | u64::from(code))
-    }
-
-    fn get_value(self) -> f32 {
-        f32::from_bits((self.0 >> 32) as u32)
-    }
-
-    fn get_choice(self) -> Choice {
-        let code = self.0 as u32;
-        if code & Self::XOR_FLAG == 0 {
-            return Choice::Plain(Part {
-                request: code as usize / MAX_SEGMENTS,
-                segment: code as usize % MAX_SEGMENTS,
-            });
-        }
-        Choice::Xor((code ^ Self::XOR_FLAG) >> 1, if code & 1 == 1 { SenderSet::Current } else { SenderSet::Any })
-    }
-}
 
 /// A round's transmissions by sender, in the order of the senders' first use.
 #[derive(Debug, Default)]
@@ -98,8 +58,10 @@ pub struct RoundPlanner<'a> {
     senders: Vec<u64>,
     /// Those among them whose order is shorter than [`PREFERRED_ORDER_LENGTH`].
     preferred_senders: Vec<u64>,
-    /// The factor on the value of an XOR that needs a further sender, and of plain multicast so that it displaces none.
-    sender_discount: f32,
+    /// For each of [`ORDER_COSTS_S`], the factor on the value of a choice that needs a further sender.
+    /// Plain multicast also has the last one with any sender, so that it displaces no such XOR.
+    sender_discounts: [f32; ORDER_COSTS_S.len()],
+    blocked_choices: BlockedChoices,
     plan: RoundPlan,
 }
 
@@ -112,10 +74,9 @@ impl<'a> RoundPlanner<'a> {
         weights: Weights,
     ) -> Self {
         let senders = vec![0; cell.phones.get_sharers().len()];
-        let sender_discount = (1.0 + clock.turnaround_s() / clock.get_airtime_s(1))
-            .recip()
-            .min(NEW_SENDER_DISCOUNT - REDUCED_EFFORT_DISCOUNT * (1.0 - cell.search_effort))
-            as f32;
+        let effort_factor = 1.0 - REDUCED_EFFORT_DISCOUNT * (1.0 - cell.search_effort);
+        let sender_discounts = ORDER_COSTS_S
+            .map(|cost_s| (effort_factor / (1.0 + (cost_s + clock.turnaround_s()) / clock.get_airtime_s(1))) as f32);
         Self {
             cell,
             pool,
@@ -123,7 +84,8 @@ impl<'a> RoundPlanner<'a> {
             clock,
             weights,
             preferred_senders: senders.clone(),
-            sender_discount,
+            sender_discounts,
+            blocked_choices: BlockedChoices::default(),
             senders,
             plan: RoundPlan::default(),
         }
@@ -162,6 +124,7 @@ impl<'a> RoundPlanner<'a> {
         }
         let limit = obligation.map_or(usize::MAX, |obligation| obligation.transmission_count);
         let (mut heap, mut ranking) = self.rank_parts(&xor_limits);
+        self.blocked_choices.clear();
         // The groups below `ranked_value` are not in the heap yet.
         let (mut added_count, mut ranked_value) = (0, f32::INFINITY);
         while added_count < limit && self.get_free_airtime_s() > 0.0 {
@@ -171,7 +134,8 @@ impl<'a> RoundPlanner<'a> {
                 ranked_value = values.start;
                 let mut choices = Vec::new();
                 ranking.visit_band(values, |index, value| {
-                    choices.push(RankedChoice::new(value, Choice::Xor(index as u32, SenderSet::Current)));
+                    let choice = Choice { receivers: Receivers::Xor(index), senders: SenderSet::Current };
+                    choices.push(RankedChoice::new(value, choice));
                 });
                 heap.extend(choices);
             }
@@ -179,16 +143,19 @@ impl<'a> RoundPlanner<'a> {
             let (choice, min_value) = (ranked.get_choice(), ranked.get_value() * STALE_KEY_RATIO);
             let value = self.evaluate_choice(choice);
             let batch_limit = (limit - added_count).min(BATCH_LIMIT);
-            let (count, next_choice) = match choice {
+            let order_count = self.plan.orders.len();
+            let (count, next_choice) = match choice.receivers {
                 _ if value <= 0.0 => continue,
                 _ if value < min_value => (0, Some(RankedChoice::new(value, choice))),
-                Choice::Plain(part) if obligation.is_none() && self.weights.is_waiting_for_partners(part) => continue,
-                Choice::Plain(part) => self.take_plain(part, batch_limit, obligation.is_some()),
-                Choice::Xor(index, senders) => {
-                    let group = self.pool.groups()[index as usize];
-                    let result = self.take_xor((index, senders), min_value, batch_limit, &mut xor_limits);
-                    if group != self.pool.groups()[index as usize] {
-                        ranking.update_group(self.pool, index as usize);
+                Receivers::Plain(part) if obligation.is_none() && self.weights.is_waiting_for_partners(part) => {
+                    continue;
+                }
+                Receivers::Plain(part) => self.take_plain(part, choice, batch_limit),
+                Receivers::Xor(index) => {
+                    let group = self.pool.groups()[index];
+                    let result = self.take_xor((index, choice), min_value, batch_limit, &mut xor_limits);
+                    if group != self.pool.groups()[index] {
+                        ranking.update_group(self.pool, index);
                     }
                     result
                 }
@@ -198,6 +165,9 @@ impl<'a> RoundPlanner<'a> {
                 break;
             }
             heap.extend(next_choice);
+            for &(sender, _) in &self.plan.orders[order_count..] {
+                heap.extend(self.blocked_choices.iterate_choices(sender).filter_map(|choice| self.rank_choice(choice)));
+            }
         }
         added_count > 0
     }
@@ -216,7 +186,8 @@ impl<'a> RoundPlanner<'a> {
                 if let Some(exclusive_count) =
                     xor_limits[part.to_index()].filter(|_| self.weights.get_value(part) > 0.0)
                 {
-                    choices.push(RankedChoice::new(self.evaluate_choice(Choice::Plain(part)), Choice::Plain(part)));
+                    let choice = Choice { receivers: Receivers::Plain(part), senders: SenderSet::Current };
+                    choices.extend(self.rank_choice(choice));
                     target_segments[request] |= u8::from(exclusive_count > 0) << part.segment;
                 }
             }
@@ -229,18 +200,23 @@ impl<'a> RoundPlanner<'a> {
         (value > 0.0).then(|| RankedChoice::new(value, choice))
     }
 
-    fn get_discount(&self, senders: SenderSet) -> f32 {
-        if senders == SenderSet::Any { self.sender_discount } else { 1.0 }
+    /// Returns the factor on the value of `choice` for its sender.
+    fn get_discount(&self, choice: Choice) -> f32 {
+        let receiver_count = match choice.receivers {
+            _ if choice.senders != SenderSet::Any => return 1.0,
+            Receivers::Plain(_) => 1,
+            Receivers::Xor(index) => self.pool.groups()[index].members().take(ORDER_COSTS_S.len()).count(),
+        };
+        self.sender_discounts[receiver_count - 1]
     }
 
     /// The value of an XOR is an upper bound, because it counts each member's best segment.
     fn evaluate_choice(&self, choice: Choice) -> f32 {
-        match choice {
-            Choice::Xor(index, senders) => {
-                self.pool.groups()[index as usize].sum_weights(self.weights.member_values())
-                    * self.get_discount(senders)
+        match choice.receivers {
+            Receivers::Xor(index) => {
+                self.pool.groups()[index].sum_weights(self.weights.member_values()) * self.get_discount(choice)
             }
-            Choice::Plain(part) => {
+            Receivers::Plain(part) => {
                 let own_value = self.weights.get_value(part);
                 if own_value <= 0.0 || !self.cell.is_multicast() {
                     return own_value;
@@ -248,102 +224,114 @@ impl<'a> RoundPlanner<'a> {
                 let requesters = &self.cell.clips[self.cell.requests[part.request].clip].requesters;
                 let total: f32 =
                     requesters.iter().map(|&request| self.weights.get_value(Part { request, ..part }).max(0.0)).sum();
+                let [.., xor_discount] = self.sender_discounts;
                 // The most urgent requester of a clip is the target, because the target's lacking pieces are sent.
-                (total * 0.999 + own_value * 0.001) * PLAIN_DISCOUNT * self.sender_discount
+                (total * 0.999 + own_value * 0.001) * PLAIN_DISCOUNT * xor_discount * self.get_discount(choice)
             }
         }
     }
 
-    /// Returns the number of transmissions added, and the choice that may have more.
-    fn take_plain(&mut self, target: Part, limit: usize, is_obligation: bool) -> (usize, Option<RankedChoice>) {
-        let mut count = self.add_plain(target, limit, SenderSet::Any);
-        let has_more = count > 0;
-        // A sender holds few pieces of each segment. Those of the others that are due with it need no further turnaround.
-        let segments = self.cell.requests[target.request].get_pairable_segments();
-        if self.clock.turnaround_s() > 0.0 && !is_obligation && segments.contains(&target.segment) {
-            for part in segments.map(|segment| Part { segment, ..target }) {
-                if part != target && !self.weights.is_waiting_for_partners(part) {
-                    count += self.add_plain(part, BATCH_LIMIT, SenderSet::Current);
-                }
-            }
+    /// Returns the entry that follows `choice` when the round's senders have no more for it.
+    /// If it is a choice with [`SenderSet::Current`], the matcher must have its possible senders.
+    fn block_choice(&mut self, choice: Choice) -> Option<RankedChoice> {
+        match choice.senders {
+            SenderSet::Added => return None,
+            SenderSet::Current => self.blocked_choices.insert(choice.receivers, self.matcher.get_senders()),
+            SenderSet::Any => {}
         }
-        self.update_weights(self.cell.requests[target.request].clip);
-        (count, self.rank_choice(Choice::Plain(target)).filter(|_| has_more))
+        self.rank_choice(choice.with_senders(SenderSet::Any))
     }
 
-    /// Adds up to `limit` plain transmissions for `target`, and returns their number.
-    fn add_plain(&mut self, target: Part, limit: usize, senders: SenderSet) -> usize {
+    /// Adds up to `limit` transmissions for `target`. Returns their number, and the choice that may have more.
+    fn take_plain(&mut self, target: Part, choice: Choice, limit: usize) -> (usize, Option<RankedChoice>) {
         let airtime_limit = (self.get_free_airtime_s() / self.clock.get_airtime_s(1)).ceil() as usize;
         let limit = limit.min(airtime_limit).min(self.weights.count_usable(target));
-        let matches =
-            self.matcher.match_plain(self.cell, target, limit, &self.preferred_senders, senders == SenderSet::Any);
+        let (clip, may_add_sender) = (self.cell.requests[target.request].clip, choice.senders == SenderSet::Any);
+        let matches = self.matcher.match_plain(self.cell, target, limit, &self.preferred_senders, may_add_sender);
         let addressee = (!self.cell.is_multicast()).then_some(target.request);
         matches.iter().for_each(|found| self.add_transmission(found, addressee));
-        matches.len()
+        if !matches.is_empty() {
+            self.update_weights(clip);
+        }
+        let next_choice = match choice.senders {
+            SenderSet::Any | SenderSet::Added if matches.is_empty() => None,
+            _ if matches.len() == limit => self.rank_choice(choice),
+            SenderSet::Current => {
+                self.matcher.load_plain_senders(self.cell, clip);
+                self.block_choice(choice)
+            }
+            SenderSet::Any | SenderSet::Added => self.block_choice(choice),
+        };
+        (matches.len(), next_choice)
     }
 
-    /// Like [`Self::take_plain`]. It adds none if the group's segments are worth less than `min_value`.
+    /// Like [`Self::take_plain`], for the group at `index`. It adds none if its segments are worth less than `min_value`.
     fn take_xor(
         &mut self,
-        (index, senders): (u32, SenderSet),
+        (index, choice): (usize, Choice),
         min_value: f32,
         limit: usize,
         xor_limits: &mut [Option<usize>],
     ) -> (usize, Option<RankedChoice>) {
-        let listed_senders = self.pool.get_senders(index as usize);
+        let may_add_sender = choice.senders == SenderSet::Any;
+        let listed_senders = self.pool.get_senders(index);
         let is_preferred = |&phone: &u16| bits::contains(&self.preferred_senders, phone.into());
-        if senders == SenderSet::Current && !listed_senders.is_empty() && !listed_senders.iter().any(is_preferred) {
-            return (0, self.rank_choice(Choice::Xor(index, SenderSet::Any)));
+        if !may_add_sender && !listed_senders.is_empty() && !listed_senders.iter().any(is_preferred) {
+            self.load_senders(index, choice.senders);
+            return (0, self.block_choice(choice));
         }
-        let mut group = self.pool.groups()[index as usize];
-        let is_eligible = |part: &Part| xor_limits[part.to_index()] > Some(0);
-        let Some((target, parts)) = self.weights.select_parts(self.cell, &group, is_eligible) else { return (0, None) };
-        let value = parts.iter().map(|&part| self.weights.get_value(part)).sum::<f32>() * self.get_discount(senders);
+        let mut group = self.pool.groups()[index];
+        let is_eligible = |part: Part| xor_limits[part.to_index()] > Some(0);
+        let Some(selection) = self.weights.select_segments(self.cell, &group, is_eligible) else { return (0, None) };
+        let value = selection.value * self.get_discount(choice);
         if value < min_value {
-            return (0, Some(RankedChoice::new(value, Choice::Xor(index, senders))));
+            return (0, Some(RankedChoice::new(value, choice)));
         }
         let is_loaded = self.matcher.load_group(self.cell, &mut group);
-        self.pool.update_group(index as usize, group);
-        if !is_loaded || !group.members().zip(&parts).all(|(member, part)| member.has_segment(part.segment)) {
-            return (0, self.rank_choice(Choice::Xor(index, senders)));
+        let is_changed = group != self.pool.groups()[index];
+        self.pool.update_group(index, group);
+        if is_changed || !is_loaded {
+            return (0, self.rank_choice(choice).filter(|_| is_changed));
         }
-        self.matcher.select_segments(self.cell, &parts);
-        let Some(mut found) = self.take_first_match(index as usize, senders) else {
-            if senders == SenderSet::Current {
-                return (0, self.rank_choice(Choice::Xor(index, SenderSet::Any)));
-            }
-            self.pool.exclude_parts(self.cell, index as usize, &parts);
-            return (0, self.rank_choice(Choice::Xor(index, SenderSet::Current)));
-        };
-        let xor_limit = xor_limits[target.to_index()].get_or_insert(0);
-        let (mut count, limit) = (0, limit.min(*xor_limit));
-        let next_senders = loop {
+        self.matcher.select_segments(self.cell, &selection.terms);
+        self.load_senders(index, choice.senders);
+        let mut count = 0;
+        // Only the first transmission may add a sender. A further one competes with the other choices again.
+        let has_more = loop {
+            let found = self.matcher.take_match(self.cell, &self.preferred_senders, may_add_sender && count == 0);
+            let Some(found) = found else { break false };
             self.add_transmission(&found, None);
             count += 1;
-            let is_needed = parts.iter().all(|&part| self.weights.count_usable(part) > 0);
-            if count == limit || self.get_free_airtime_s() <= 0.0 || !is_needed {
-                break SenderSet::Current;
-            }
-            // A further sender competes with the other choices again.
-            match self.matcher.take_preferred_match(self.cell, &self.preferred_senders) {
-                Some(next) => found = next,
-                None => break SenderSet::Any,
+            let xor_limit = xor_limits[found.get_part(self.cell, selection.target).to_index()].get_or_insert(1);
+            *xor_limit -= 1;
+            let is_needed = group.requests().all(|slot| self.weights.count_usable(found.get_part(self.cell, slot)) > 0);
+            if count == limit || *xor_limit == 0 || self.get_free_airtime_s() <= 0.0 || !is_needed {
+                break true;
             }
         };
-        *xor_limit -= count;
-        parts.iter().for_each(|part| self.update_weights(self.cell.requests[part.request].clip));
-        (count, self.rank_choice(Choice::Xor(index, next_senders)))
+        if count > 0 {
+            selection.terms.iter().for_each(|&(clip, _)| self.update_weights(clip));
+        }
+        let next_choice = match (may_add_sender, has_more) {
+            (true, false) if count == 0 => {
+                self.pool.exclude_segments(self.cell, index, &selection.terms);
+                self.rank_choice(choice.with_senders(SenderSet::Current))
+            }
+            (true, true) => self.rank_choice(choice.with_senders(SenderSet::Current)),
+            (false, true) => self.rank_choice(choice),
+            (_, false) => self.block_choice(choice),
+        };
+        (count, next_choice)
     }
 
-    /// Takes a transmission of the loaded group, which has `index` in the pool.
-    fn take_first_match(&mut self, index: usize, senders: SenderSet) -> Option<Match> {
-        let preferred = &self.preferred_senders;
-        let phones = if senders == SenderSet::Current { preferred } else { self.cell.phones.get_sharers() };
+    /// Loads the possible senders of the group at `index`. Unless they are listed, the matcher must have that group.
+    fn load_senders(&mut self, index: usize, senders: SenderSet) {
+        // `blocked_choices` needs all of them.
+        let phones = if senders == SenderSet::Added { &self.preferred_senders } else { self.cell.phones.get_sharers() };
         match self.pool.get_senders(index) {
             listed_senders if listed_senders.is_empty() => _ = self.matcher.load_senders(self.cell, phones),
             listed_senders => self.matcher.load_listed_senders(listed_senders, phones),
         }
-        self.matcher.take_match(self.cell, preferred)
     }
 
     fn update_weights(&mut self, clip: ClipSlot) {
