@@ -143,6 +143,11 @@ impl BusClock {
         Conditions { bus_rate: self.get_transmission_rate(), moving_share: 0.0, leaving_rate: 0.0, extra_time_s }
     }
 
+    /// Returns whether a healthy bus has begun to drop frames, and has sent none since. Its estimate takes seconds to fall.
+    pub fn is_interrupted(&self) -> bool {
+        self.interruption.is_some()
+    }
+
     /// Returns the estimated rate as a share of the configured one.
     pub fn get_speed(&self) -> f64 {
         self.speed

@@ -435,8 +435,15 @@ fn list_early_work(envelope: &Envelope, clock: &BusClock, by_due_time: &[Demand]
     let get_overflow = |(work, demand): (&Work, &Demand)| {
         if demand.shortfall > 0.0 { 0.0 } else { count_deliverable_overflow((work, demand)) }
     };
-    let overflow_counts = works.iter().zip(by_due_time).map(get_overflow);
-    let mut works = list_origin_work(conditions, Class::Playback, by_due_time.iter().copied().zip(overflow_counts));
+    let divide_demand = |(work, demand): (&Work, &Demand)| {
+        if !clock.is_interrupted() || demand.due_in_s > OUTCOME_TIME_S {
+            return (*demand, get_overflow((work, demand)));
+        }
+        // What is needed soon cannot wait for such a bus, and neither can the pieces that have been ordered for it.
+        let piece_count = demand.piece_count + demand.in_flight_count;
+        (Demand { piece_count, ..*demand }, (piece_count - demand.shortfall).max(0.0))
+    };
+    let mut works = list_origin_work(conditions, Class::Playback, works.iter().zip(by_due_time).map(divide_demand));
     // Work that the cell's part of the origin could still do later only saves time.
     let is_pressing =
         |work: &OriginWork| work.total_count > envelope.origin_share_rate * (work.time_left_s - MIN_RELAY_TIME_S);

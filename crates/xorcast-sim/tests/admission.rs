@@ -62,6 +62,14 @@ fn playback_starts_within_two_seconds_during_a_cell_outage() {
     });
 }
 
+/// journal/bugs/last-pieces-wait-for-a-dead-bus.md
+#[test]
+fn last_pieces_of_a_due_segment_do_not_wait_for_a_dead_bus() {
+    let reports = assert_promises(generate_workload(&build_options(&["cell-outage@22"])).unwrap(), 0.8, "outage");
+    let startup_times_s = Vec::from_iter(reports.iter().map(|report| report.figures.startup_p99_s));
+    assert!(startup_times_s.iter().all(|&time_s| time_s < 1.0), "{startup_times_s:?}");
+}
+
 /// 160 of a cell's 200 phones request one clip of 250 MB within `spread_s`. The origin can send 2.5 copies in a deadline.
 fn build_crowd_workload(storage_bytes: u64, spread_s: f64) -> Workload {
     let mut workload = generate_workload(&GeneratorOptions::from_preset(Preset::Demo)).unwrap();
