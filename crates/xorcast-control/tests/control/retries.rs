@@ -38,12 +38,17 @@ fn request_clip(cluster: &mut Cluster, serial: u64) -> Option<Duration> {
 fn start_overloaded_cluster() -> Cluster {
     let mut cluster = Cluster::start();
     cluster.confirms_orders = true;
-    for serial in 0..4 {
+    let count_accepted = |cluster: &Cluster| cluster.phones.iter().map(|phone| phone.acceptances.len()).sum::<usize>();
+    let mut previous_count = 0;
+    for serial in 0..10 {
+        previous_count = count_accepted(&cluster);
         for phone in 1..PHONES_PER_CELL {
             cluster.send_request(phone, serial as u64 + 1, &format!("clip-{}", (phone + 7 * serial) % 29));
         }
         keep_requests_open(&mut cluster, 100);
     }
+    let accepted_count = count_accepted(&cluster) - previous_count;
+    assert!(accepted_count < PHONES_PER_CELL / 2, "the cell has accepted {accepted_count} requests of the last batch");
     cluster
 }
 
