@@ -176,6 +176,8 @@ pub struct GroupPool {
     /// The fewest sharers that the cell has had when one of `sender_lists` was made.
     min_sharer_count: usize,
     exhausted_indexes: Vec<usize>,
+    /// The share of XORs among the recent transmissions.
+    pub coded_share: f64,
 }
 
 impl GroupPool {

@@ -254,7 +254,7 @@ fn loaded_reference_cell_fills_its_orders() {
     let transmission_count: u64 = counts.iter().sum();
     assert!(transmission_count > 25_000 && counts[0] < transmission_count / 2, "{counts:?}");
     let mean_length = transmission_count as f64 / cell.order_count as f64;
-    assert!(mean_length > 3.5, "an order has {mean_length} transmissions on average");
+    assert!(mean_length > 2.3, "an order has {mean_length} transmissions on average");
     let max_count = cell.phones.iter().map(|phone| phone.ordered_count).max().unwrap();
     let mean_count = transmission_count / cell.get_statistics().sharer_count as u64;
     assert!(max_count < 3 * mean_count, "one phone sends {max_count} transmissions; the mean is {mean_count}");

@@ -6,6 +6,7 @@
 mod choices;
 
 use std::collections::BinaryHeap;
+use std::ops::Range;
 
 use xorcast_proto::{MAX_SEGMENTS, Term, Transmission};
 
@@ -38,6 +39,13 @@ const PREFERRED_ORDER_LENGTH: usize = 24;
 /// receivers, and for one for more. The more receivers, the fewer phones can send it, so the less is gained by waiting
 /// for one of them. On a slow bus, which has few orders, these hardly matter.
 const ORDER_COSTS_S: [f64; 3] = [650e-6, 280e-6, 56e-6];
+/// The same in a cell that sends mostly XORs. There, an XOR that waits for a sender gives its airtime to a worse one.
+/// In other cells, it gives it to plain multicast that is needed anyway, and is sent later.
+const CODED_ORDER_COSTS_S: [f64; 3] = [280e-6, 35e-6, 35e-6];
+/// The shares of XORs among the recent transmissions over which the costs change from the former to the latter.
+const CODED_SHARES: Range<f64> = 0.48..0.65;
+/// The weight of one round in [`GroupPool::coded_share`].
+const CODED_SHARE_GAIN: f64 = 0.03;
 /// A further sender is worth less by this share at the least effort, because an order costs more CPU than its search.
 const REDUCED_EFFORT_DISCOUNT: f64 = 0.3;
 
@@ -75,8 +83,12 @@ impl<'a> RoundPlanner<'a> {
     ) -> Self {
         let senders = vec![0; cell.phones.get_sharers().len()];
         let effort_factor = 1.0 - REDUCED_EFFORT_DISCOUNT * (1.0 - cell.search_effort);
-        let sender_discounts = ORDER_COSTS_S
-            .map(|cost_s| (effort_factor / (1.0 + (cost_s + clock.turnaround_s()) / clock.get_airtime_s(1))) as f32);
+        let position =
+            ((pool.coded_share - CODED_SHARES.start) / (CODED_SHARES.end - CODED_SHARES.start)).clamp(0.0, 1.0);
+        let sender_discounts = std::array::from_fn(|index| {
+            let cost_s = ORDER_COSTS_S[index] + position * (CODED_ORDER_COSTS_S[index] - ORDER_COSTS_S[index]);
+            (effort_factor / (1.0 + (cost_s + clock.turnaround_s()) / clock.get_airtime_s(1))) as f32
+        });
         Self {
             cell,
             pool,
@@ -105,6 +117,11 @@ impl<'a> RoundPlanner<'a> {
             while self.add_transmissions(None) {}
         }
         self.pool.remove_exhausted();
+        let transmissions = self.plan.orders.iter().flat_map(|(_, transmissions)| transmissions);
+        if let count @ 1.. = transmissions.clone().count() {
+            let coded_count = transmissions.filter(|transmission| transmission.terms.len() > 1).count();
+            self.pool.coded_share += CODED_SHARE_GAIN * (coded_count as f64 / count as f64 - self.pool.coded_share);
+        }
         self.plan
     }
 
