@@ -221,6 +221,10 @@ impl<'a> RoundPlanner<'a> {
     fn get_discount(&self, choice: Choice) -> f32 {
         let receiver_count = match choice.receivers {
             _ if choice.senders != SenderSet::Any => return 1.0,
+            // Only their relay can send the pieces that no cache has, so they would wait until their deadline is tight.
+            Receivers::Plain(part) if self.cell.clips[self.cell.requests[part.request].clip].cached_supply < 1.0 => {
+                ORDER_COSTS_S.len()
+            }
             Receivers::Plain(_) => 1,
             Receivers::Xor(index) => self.pool.groups()[index].members().take(ORDER_COSTS_S.len()).count(),
         };
