@@ -68,11 +68,8 @@ fn outage_reserve_covers_a_small_cell_with_a_long_turnaround() {
 
 /// journal/bugs/turnaround-cell-misses-floor.md
 #[test]
-#[should_panic(expected = "expected more than 0.35")]
 fn small_cell_with_a_long_turnaround_serves_its_floor_at_its_own_cap() {
     let workload = load_workload("small-cell-409087", &["tolerated_cell_outages=1".to_owned()]);
-    // A further loss fails with another message.
-    assert_promises_and_share(&workload, Scheme::Coded, SEED_COUNT, 0.33, 409087);
     assert_promises_and_share(&workload, Scheme::Coded, SEED_COUNT, 0.35, 409087);
 }
 
