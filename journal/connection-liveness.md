@@ -26,20 +26,19 @@ Most messages have no reply, and a report's acknowledgment is often under way at
 | Message | When | What it shows |
 | --- | --- | --- |
 | `Status` | Nothing was sent to the planner, or no `Status` to a standby, for a period. Also to the most silent replica, if that holds for all of them for 10 s | To the replica, that the app runs. To the phone, a connection that the replica has closed |
-| `Echo` to the planner | No byte has arrived on the connection for a period | A dead planner, after at most a period and 12 s, as before |
-| `Echo` to a standby | The same, but only while the planner's echo is unanswered. Otherwise after 60 s | That both are dead, in the same time. Only then does the phone need a third replica |
-| `Echo` to any replica | A message that needs a reply, or a `CheckConnection`, has had none for a whole poll. The timeout is that much shorter | The same 12 to 14 s as before |
+| `Echo` | No byte has arrived on the connection for a period | A dead replica, after at most a period and 12 s, as before |
+| `Echo` | A message that needs a reply, or a `CheckConnection`, has had none for a whole poll. The timeout is that much shorter | The same 12 to 14 s as before |
 | `Echo` after a handshake | It is the first measurement of the round trip, or has raised it. Also once a period while that is 200 ms above the venue's | [A slow handshake](bugs/slow-handshake-refuses-forever.md) |
 
 Outside a match and without a radio link or a subscriber, there are no periodic messages, and any message without a reply causes an echo, as before.
 
-**Cost.** A standby that dies alone behind a proxy, or hangs, is found after up to 72 s instead of 32 s. The phone does nothing with that knowledge: it connects to no further replica while its planner works, and a restart sends `CheckConnection`.
-A dead planner is found within a period and 12 s of a lost `Close` or `Status`, instead of 14 s.
+**Cost.** A message without a reply, such as a `Close`, no longer causes a test of its own. The longest time to find a dead connection is unchanged.
 
-| Not built | Why |
+| Rejected | Why |
 | --- | --- |
+| A standby gets an echo only after 60 s, or while the planner's is unanswered | It was built, and saves about 4 messages per request by arithmetic, but only 2 packets. A standby that died alone behind a proxy was found after 72 s instead of 32 s |
 | The planner's datagrams count as received bytes | It would save a sharer's echoes, about 2 messages per request by arithmetic. A failure of that one connection alone would then last 72 s |
 | A standby's `Status` every 60 s | A standby would keep the connections of suspended apps for 67 s instead of 27 s, and it is short of files |
-| One message instead of `Status` and `Echo` | Only idle phones that do not share send both, in one packet. It needs a capability, because a planner counts no echo when it tests whether it is isolated |
+| One message instead of `Status` and `Echo` | They share one packet already. It needs a capability, because a planner counts no echo when it tests whether it is isolated |
 
 [lease-messages.md](lease-messages.md) has the counts, and [idle-phone-cost.md](idle-phone-cost.md) the phones' CPU time.

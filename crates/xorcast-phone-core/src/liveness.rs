@@ -78,10 +78,6 @@ impl ConnectionLiveness {
         self.silence += duration;
     }
 
-    pub fn has_open_echo(&self) -> bool {
-        self.echo_sent_at.is_some()
-    }
-
     pub fn get_silence(&self) -> Duration {
         self.silence
     }

@@ -2,8 +2,7 @@
 //! (journal/connection-liveness.md).
 //!
 //! Each connection gets only what its other traffic has not shown within one period. A `Status` replaces missing sent
-//! messages, and an `Echo` missing received bytes. A standby's death matters only together with the planner's, so it
-//! gets such an `Echo` only while the planner does not answer.
+//! messages, and an `Echo` missing received bytes.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -143,15 +142,9 @@ impl LivenessMonitor {
         self.idle_time += LIVENESS_POLL_INTERVAL;
         // A replica closes a connection after an outage of 12 s. Each such outage must contain a message that reveals it.
         let idle_target = self.find_most_silent_replica().filter(|_| is_starting || self.idle_time >= STATUS_INTERVAL);
-        let planner_connection = policy.planner.and_then(|planner| self.connections.get(&planner));
-        let is_planner_overdue = planner_connection.is_some_and(|connection| connection.liveness.has_open_echo());
         let mut actions = Vec::new();
         for (&replica, connection) in self.connections.iter_mut().filter(|(_, connection)| connection.is_open) {
-            let role = match policy.planner {
-                Some(planner) if planner != replica => Role::Standby { is_planner_overdue },
-                _ => Role::Planner { has_long_round_trip: policy.has_long_round_trip },
-            };
-            let due_actions = connection.advance_time(now, policy.period, role, idle_target == Some(replica));
+            let due_actions = connection.advance_time(now, policy, idle_target == Some(replica));
             actions.extend(due_actions.into_iter().flatten().map(|action| (replica, action)));
         }
         actions
@@ -163,30 +156,13 @@ impl LivenessMonitor {
     }
 }
 
-#[derive(Clone, Copy)]
-enum Role {
-    /// Also every replica of a phone that has no planner.
-    Planner {
-        has_long_round_trip: bool,
-    },
-    Standby {
-        is_planner_overdue: bool,
-    },
-}
-
 impl Connection {
     fn start_echo(&mut self, now: Timestamp) -> bool {
         self.echo_age = Duration::ZERO;
         self.liveness.start_echo(now)
     }
 
-    fn advance_time(
-        &mut self,
-        now: Timestamp,
-        period: Option<Duration>,
-        role: Role,
-        is_idle_target: bool,
-    ) -> [Option<ProbeAction>; 2] {
+    fn advance_time(&mut self, now: Timestamp, policy: ProbePolicy, is_idle_target: bool) -> [Option<ProbeAction>; 2] {
         let action = self.liveness.advance_time(LIVENESS_POLL_INTERVAL);
         if action == Some(LivenessAction::Close) {
             return [Some(ProbeAction::Close), None];
@@ -194,21 +170,14 @@ impl Connection {
         self.send_silence += LIVENESS_POLL_INTERVAL;
         self.echo_age += LIVENESS_POLL_INTERVAL;
         self.reply_wait = self.reply_wait.map(|wait| wait + LIVENESS_POLL_INTERVAL);
-        let mut is_echo_deferred = self.reply_wait > Some(LIVENESS_POLL_INTERVAL);
+        let is_echo_deferred = self.reply_wait > Some(LIVENESS_POLL_INTERVAL);
         let (mut needs_echo, mut needs_status) = (action.is_some(), false);
-        if let Some(period) = period {
+        if let Some(period) = policy.period {
+            let silence = if policy.has_long_round_trip { self.echo_age } else { self.liveness.get_silence() };
             needs_status = is_idle_target || self.send_silence >= period;
-            match role {
-                Role::Planner { has_long_round_trip } => {
-                    let silence = if has_long_round_trip { self.echo_age } else { self.liveness.get_silence() };
-                    // One that is nearly due shares the packet of the other.
-                    needs_echo |= silence >= period || (needs_status && silence > period / 2);
-                    needs_status |= needs_echo && self.send_silence > period / 2;
-                }
-                Role::Standby { is_planner_overdue } => {
-                    is_echo_deferred |= is_planner_overdue && self.liveness.get_silence() >= period;
-                }
-            }
+            // One that is nearly due shares the packet of the other.
+            needs_echo |= silence >= period || (needs_status && silence > period / 2);
+            needs_status |= needs_echo && self.send_silence > period / 2;
         }
         let is_echo_started = (needs_echo || is_echo_deferred) && self.start_echo(now);
         if is_echo_started && is_echo_deferred {
@@ -310,15 +279,15 @@ mod tests {
 
     #[test]
     fn renewals_replace_the_status_and_received_bytes_the_echo() {
-        assert_eq!(count_probes(&run_polls(POLICY, u64::MAX, renew_lease)), [12, 0, 4, 12]);
+        assert_eq!(count_probes(&run_polls(POLICY, u64::MAX, renew_lease)), [12, 0, 12, 12]);
         // Each reply is under way at a poll.
         let exchange_messages = |monitor: &mut LivenessMonitor, _| {
             monitor.record_received_bytes(PLANNER);
             monitor.record_sent_message(PLANNER, &PhoneMessage::Progress(Default::default()));
         };
-        assert_eq!(count_probes(&run_polls(POLICY, u64::MAX, exchange_messages)), [0, 0, 4, 12]);
+        assert_eq!(count_probes(&run_polls(POLICY, u64::MAX, exchange_messages)), [0, 0, 12, 12]);
         let policy = ProbePolicy { has_long_round_trip: true, ..POLICY };
-        assert_eq!(count_probes(&run_polls(policy, u64::MAX, exchange_messages)), [12, 0, 4, 12]);
+        assert_eq!(count_probes(&run_polls(policy, u64::MAX, exchange_messages)), [12, 0, 12, 12]);
     }
 
     #[test]
@@ -330,6 +299,14 @@ mod tests {
                     assert!(close_times_s.len() == 1 && close_times_s[0] - death_s < 32, "{death_s}: {log:?}");
                 }
             }
+        }
+    }
+
+    #[test]
+    fn standby_that_dies_alone_is_found_within_a_period_and_the_timeout() {
+        for death_s in 1..130 {
+            let log = run_polls(POLICY, death_s, |monitor, _| monitor.record_received_bytes(PLANNER));
+            assert!(list_times(&log, STANDBY, Close)[0] - death_s < 32, "{death_s}: {log:?}");
         }
     }
 
