@@ -25,14 +25,15 @@ Two simulated `crowd` cells (seed 4101), in the burst's first 45 s, with 587 req
 
 What remains in the first 10 s is the end of the last highlight's placement. The simulator keeps a suspended phone's connections, so it lacks the announcements and the assignment that follow a reconnection.
 
-One real cell of 1,000 phones (seed 4130, debug assertions, one run) had these messages per request in the first 45 s. The other row is of 100 real cells before the change, so it is no paired comparison.
+**On real processes the gain is much smaller.** One cell of 1,000 phones (seed 4130, debug assertions, one run each) had these messages per request in the first 45 s. The later build also has other changes to progress reports and to the log.
 
-| | Fills | Withdrawals, permissions | Reports and their answers | Assignments and their requests | Sum | Announcements |
-| --- | --- | --- | --- | --- | --- | --- |
-| Before | 4.5 | 3.0 | 2.2 | 1.3 | 11.0 | 1.9 |
-| After | 2.8 | 1.0 | 1.1 | 1.2 | 6.2 | 1.8 |
+| | Fills | Withdrawals, permissions | Reports and their answers | Assignments and their requests | Sum | The sum in the first 10 s | Announcements | Served |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 3.3 | 1.4 | 1.4 | 1.2 | 7.3 | 13.5 | 1.8 | 62.9% |
+| After | 2.8 | 1.0 | 1.1 | 1.2 | 6.2 | 13.8 | 1.8 | 61.9% |
 
-One withdrawal was committed in that time. The run served 61.9% against 63.5% in the simulator, and broke no promise.
+Committed withdrawals fell from 17 to 1, and neither run broke a promise. A real replica closes a suspended phone's connections, so probably few old polls reach it. The first 10 s are the end of the last highlight,
+whose running phones still evict and report; that is not deferred. A run of 100 real cells before the change had a sum of 11.0, of which 3.0 were withdrawals and permissions.
 
 The served share of five cells changed by +0.17 points, with a standard error of 0.19 (seeds 4102 to 4121; from -1.2 to +2.1). The first six seeds had shown -0.22. No run broke a promise.
 
