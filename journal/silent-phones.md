@@ -39,7 +39,7 @@ The stale answer shows that the phone runs, and it is asked again at the next ti
 
 **Senders are suspended without notice**, and their leases run for up to 5 s more. The sampled orders find only 60 phones a second. The budget of
 200 checks a second is about what renewals already cost in a reference cell of 700 sharers, so that cell pays little. A cell of 130 running
-sharers checks each one every 0.65 s. Asking with every order gains 0.2 points, which is within one seed's noise, for one more packet per order.
+sharers checks each one every 0.65 s. [Larger cells now check less](lease-messages.md). Asking with every order gains 0.2 points, which is within one seed's noise, for one more packet per order.
 
 ## Wrong guesses
 
