@@ -53,7 +53,7 @@ The simulator counts the whole burst, whose tail has few requests per cell, and 
 | `crowd`, 201 to 206, `--planner-cores 0.075` | 100.1 to 58.1 | +6.0 ± 1.4 | +9.4 ± 3.5 | -258 ± 96; +0.3 ± 0.3 |
 
 None broke a promise, except for one violation in the last row before the change. There, `PlannerUnresponsive` also fell from 2.4 to 1.1 per request.
-Of 60 seeds each from 77000000, `random`, `random-pauses`, `random-links` and `random-crowds` failed 2, 0, 6 and 3 before, and 2, 0, 6 and 2 with the first commit, all among the same seeds.
+Of 60 seeds each from 77000000, `random`, `random-pauses`, `random-links` and `random-crowds` failed 2, 0, 6 and 3 before, and 2, 0, 5 and 3 after, all among the same seeds.
 After a crash, a pause or an outbound partition of the leader, the bus idled for the same 0.22 to 0.3 s in three of four seeds. In the fourth, a gap at the end of the burst is longer than that, and grew by up to 1.3 s.
 
 ## Variants
