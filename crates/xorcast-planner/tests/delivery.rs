@@ -245,17 +245,33 @@ fn overdue_requests_of_resumed_phones_make_no_other_request_late() {
     drain_and_assert_all_served(&mut cell);
 }
 
-/// journal/order-count.md
-#[test]
-fn loaded_reference_cell_fills_its_orders() {
-    let mut cell = MockCell::new(create_reference_parameters(), Default::default(), 600, 2240, 1);
+/// Loads a reference cell whose phones have `quota_share` of the usual quota, and asserts that no phone sends much.
+/// Returns the share of XORs among the transmissions, and the transmissions per order.
+fn measure_orders(quota_share: f64) -> (f64, f64) {
+    let reference = create_reference_parameters();
+    let typical_quota_bytes = (reference.typical_quota_bytes as f64 * quota_share) as u64;
+    let mut cell =
+        MockCell::new(VenueParameters { typical_quota_bytes, ..reference }, Default::default(), 600, 2240, 1);
     cell.run_for(20.0, 1.0);
     let counts = cell.get_statistics().transmission_counts;
     let transmission_count: u64 = counts.iter().sum();
-    assert!(transmission_count > 25_000 && counts[0] < transmission_count / 2, "{counts:?}");
-    let mean_length = transmission_count as f64 / cell.order_count as f64;
-    assert!(mean_length > 2.3, "an order has {mean_length} transmissions on average");
+    assert!(transmission_count > 25_000, "{counts:?}");
     let max_count = cell.phones.iter().map(|phone| phone.ordered_count).max().unwrap();
     let mean_count = transmission_count / cell.get_statistics().sharer_count as u64;
     assert!(max_count < 3 * mean_count, "one phone sends {max_count} transmissions; the mean is {mean_count}");
+    (1.0 - counts[0] as f64 / transmission_count as f64, transmission_count as f64 / cell.order_count as f64)
+}
+
+/// journal/order-count.md
+#[test]
+fn cell_with_mostly_xors_fills_its_orders() {
+    let (coded_share, mean_length) = measure_orders(1.0);
+    assert!(coded_share > 0.5 && mean_length > 2.3, "{coded_share} are XORs; {mean_length} transmissions per order");
+}
+
+/// journal/order-count.md
+#[test]
+fn cell_with_mostly_plain_multicast_fills_its_orders_further() {
+    let (coded_share, mean_length) = measure_orders(0.15);
+    assert!(coded_share < 0.48 && mean_length > 3.5, "{coded_share} are XORs; {mean_length} transmissions per order");
 }
