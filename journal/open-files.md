@@ -39,3 +39,15 @@ A replica's failure adds no sharer's connection, because those exist already. Th
 They arise only above 16,065 sessions. A displaced phone's next request waits for a handshake of three round trips, and it learns of a new clip up to 90 s later. About 2,000 such phones cause 27 handshakes a second.
 
 The sharers alone fill the 80% at about 57,000 running phones. The slack then shrinks, and the old rule applies at 18,900.
+
+## 100,000 real phones
+
+One run each, with other changes in between. The samples are 5 s apart.
+
+| Open files per replica | Before | After, with a power loss of the leader at the peak |
+| --- | --- | --- |
+| In the burst | 17,000 to 19,500 | 16,640 to 16,960, also on the four survivors with 24 to 26 cells |
+| 10 s after the restart of the failed replica | | **19,794**, and 16,063 after 10 s more |
+| At 115 s, when over 20,000 apps have resumed at once | | 16,670 to **19,877** |
+
+The slack thus holds through the burst and a failure. When thousands of phones connect together, they use it up for about 10 s, because their connections are too new to be closed.
