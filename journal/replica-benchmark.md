@@ -45,7 +45,7 @@ One run each with the release build from before the speed work: the benchmark at
 
 ## Where it differs
 
-- **The log and the state are a fifth of the venue's, and two origins archive instead of twelve.** The leader's Raft and API threads take 0.14 cores against 0.41. `--other-phones 80000 --origins 12` should restore the state and the archives, but not the other cells' commits; it has not been run.
+- **The log and the state are a fifth of the venue's, and two origins archive instead of twelve.** The leader's Raft and API threads take 0.14 cores against 0.41. `--other-phones 80000` enlarges the state, but adds no commits, and is good only for memory: its one run, of 4 cells with 0.5.0, took 1.4 GB against 0.3, and served 45.6% and played 95.4% for an unknown reason.
 - Loopback is cheap, although a sender pays for the receiver's half. The real hosts spent 3 more cores on their tunnel, outside the process. So compare the packets too.
 - Withdrawals are a tenth. The cause was not found; the first half has 30 s instead of 90.
 - The requests end at 45 s, so the served share is that of the burst. With 4 cells, one run served 55.8% against 60.7% in the simulator, most of it in one window of 5 s. Use 20 cells to compare that share.
@@ -53,4 +53,22 @@ One run each with the release build from before the speed work: the benchmark at
 - The decisions to probe are the library's, but its reconnections, catalog requests and requests for proofs are a second, reduced implementation in `connections.rs`.
 - The phones are always of the benchmark's build. Against 0.5.0, they send what new phones send to an old server, which is not what 0.5.0's phones send.
 
-The first version disconnected 195 phones a second against 68. A standby connection's ID has no open request, so the replica probably displaced it again each time that a requester reopened it. It now stays closed.
+The first version disconnected 195 phones a second against 68. A standby connection's ID has no open request, so the replica probably displaced it again each time that a requester reopened it. It now stays closed; the 20 cells were not run again.
+
+## The changes in their order
+
+Six cells, seed 11, the development build, a replica with 2 cores, and **one run each** on a machine whose other cores were saturated. Every run was valid and passed the checker, without a late request.
+The counts are reliable. The cores are not: the rounds of the second to fourth row should cost about the same, and differ by 27%. So the table shows no single change's gain in CPU time, only about a fifth for all together.
+
+| Server | Adds | Messages per request | Packets/s | Cores per cell; rounds | Memory | Served | Startup p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 3de6098d | | 316 | 16,759 | 0.118; 0.034 | 483 MB | 53.9% | 2.1 s |
+| 2f7f1d3f | Cheaper rounds and admissions | 309 | 16,347 | 0.103; 0.028 | 451 MB | 51.9% | 1.8 s |
+| 4f82ae5c | Fewer reports and acknowledgments | 267 | 14,882 | 0.115; 0.032 | 466 MB | 52.0% | 2.2 s |
+| 06ff95d3 | One copy of the placement records | 268 | 14,886 | 0.115; 0.036 | 421 MB | 53.9% | 2.1 s |
+| 8609c51d | Connections served in batches; mimalloc | 264 | 14,708 | 0.100; 0.029 | 515 MB | 53.2% | 2.1 s |
+| afc80109 | Fewer probes; one round for all batches of the log | 239 | 13,663 | 0.096; 0.031 | 501 MB | 54.0% | 2.2 s |
+| 61b936bc | Fewer orders and lease renewals | 180 | 11,326 | 0.093; 0.032 | 488 MB | 53.9% | 2.0 s |
+
+The messages are counted at the phones, so they include the replies to echoes. The first five rows have the phones of 06ff95d3. Commits took 11 to 16 ms in all.
+The last row's largest kinds per request are orders (69), `Progress` (28), lease renewals (14), order results (10) and `Status` (9).
