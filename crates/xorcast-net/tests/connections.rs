@@ -177,7 +177,7 @@ async fn later_client_gets_the_highest_common_version_or_both_versions() {
     let setup = start_echo_server();
     let token = setup.issue_token(Scope::Phone(PHONE));
     let encode_hello =
-        |min_version: u16| encode_cbor(&(min_version, [0, 900], token.as_str(), [9, 0, 0], "an unknown field"));
+        |min_version: u16| encode_cbor(&(min_version, [0, 900], token.as_str(), [9, 0, 0], false, "an unknown field"));
     let acceptance = encode_cbor(&Ok::<_, ()>(PeerProtocol::describe_own(5)));
     assert_handshake(&setup, &[&[9, 0], &encode_hello(5)], &[&[0], &acceptance]).await;
     assert_handshake(&setup, &[&[9, 0], &encode_hello(7)], &[&[1, 0, 7, 5]]).await;
