@@ -19,6 +19,6 @@ An origin that was down or cut off cannot know, and its archive is the same whet
 That statement needs no `--accept-data-loss`. Every restore without a replica's directory has it, so operators would always pass the option, which would also accept the losses that they can avoid.
 Confirming no write without an archive would make the list exact, but a venue whose origins are down could then confirm no takedown or revocation against a power failure.
 
-**Test.** `operations::archives::placement_report_is_unconfirmed_until_an_archive_has_it`, `restore_names_the_loss_of_a_write_that_no_running_origin_could_archive`, `restore_lists_a_write_that_the_replicas_confirmed_while_all_origins_were_down`, `restore_states_how_long_the_origins_have_followed_the_replicas_and_asks_a_running_replica`, `uncommitted_entry_of_a_surviving_replica_is_no_loss` and `surviving_replica_has_the_writes_that_no_archive_has` (system), and `report_just_before_a_restore_must_not_be_forgotten` in `xorcast-fault-check`.
+**Test.** `operations::archives::placement_report_is_unconfirmed_until_an_archive_has_it`, `restore_names_the_loss_of_a_write_that_no_running_origin_could_archive`, `restore_lists_the_time_since_all_origins_stopped_as_lost`, `restore_states_how_long_the_origins_have_followed_the_replicas_and_asks_a_running_replica`, `uncommitted_entry_of_a_surviving_replica_is_no_loss` and `surviving_replica_has_the_writes_that_no_archive_has` (system), and `report_just_before_a_restore_must_not_be_forgotten` in `xorcast-fault-check`.
 
 **Cost.** The acknowledgment of a report waits for an origin's next pull, up to 0.2 s. While the running origins cannot archive, each takes its timeout of 0.5 s, and says that it is unconfirmed.

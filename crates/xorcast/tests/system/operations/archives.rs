@@ -465,7 +465,7 @@ async fn uncommitted_entry_of_a_surviving_replica_is_no_loss() {
 
 /// journal/bugs/restore-loses-confirmed-placement.md. No server that the restore reads has heard of the takedown.
 #[tokio::test]
-async fn restore_lists_a_write_that_the_replicas_confirmed_while_all_origins_were_down() {
+async fn restore_lists_the_time_since_all_origins_stopped_as_lost() {
     let output = run_restore_script(
         r#"
         publish_clip foul; wait_for_archives; stop_origins 0 1; xorcast clip take-down foul; destroy_replicas
@@ -473,8 +473,8 @@ async fn restore_lists_a_write_that_the_replicas_confirmed_while_all_origins_wer
         "#,
     )
     .await;
-    let is_listed = output.contains("The restore loses:");
-    assert!(is_listed, "known bug: a restore omits a write from a time without origins: {output}");
+    assert!(output.contains("The restore loses:\n- any write since the origins stopped"), "{output}");
+    assert!(!output.contains("No archived write is lost"), "{output}");
 }
 
 /// journal/bugs/restore-loses-confirmed-placement.md
