@@ -182,12 +182,18 @@ define_late_workloads! {
 #[should_panic(expected = "known bug: late although the link could carry the rest")]
 fn link_that_suffices_at_the_loss_of_all_sharers_makes_no_tap_late_16000139() {
     let mut workload = generate_preset(Preset::RandomLinks, 16000139);
+    let mut late_counts = Vec::new();
     for _ in 0..16 {
         let report = xorcast_sim::simulate_without_files(&workload, &Default::default()).unwrap();
-        let is_late = check_lateness(&report) && report.count_late_requests().other_count > 0;
-        assert!(!is_late, "known bug: late although the link could carry the rest:\n{report}");
+        check_lateness(&report);
+        late_counts.push(report.count_late_requests().other_count);
         workload.scenario.seed += 1;
     }
+    assert!(
+        late_counts.iter().all(|&count| count <= 5),
+        "more late requests than the journal records: {late_counts:?}"
+    );
+    assert_eq!(late_counts, [0; 16], "known bug: late although the link could carry the rest");
 }
 
 /// journal/bugs/loss-of-all-sharers.md
