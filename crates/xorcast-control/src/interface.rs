@@ -117,6 +117,8 @@ pub struct OwnershipView {
     pub peer_planner: Option<PlannerSummary>,
     /// The peer planner's replica is overloaded, so late replies to phones do not show that the planner has failed.
     pub is_overloaded: bool,
+    /// This replica is overloaded, so it would serve the cell worse than a planner that phones answer.
+    pub is_standby_overloaded: bool,
     /// The heartbeats of the peer planner's replica are delayed, or without one, those of any replica.
     pub is_congested: bool,
 }

@@ -186,7 +186,8 @@ impl Ownership {
         if previous.peer_planner.is_some_and(|planner| !planner.is_leaving) {
             self.peer_lost_at = now;
         }
-        if previous.is_congested || previous.is_overloaded {
+        let was_answered = previous.peer_planner.is_some_and(|planner| planner.is_answered);
+        if previous.is_congested || previous.is_overloaded || (previous.is_standby_overloaded && was_answered) {
             self.congestion_ignored_until = now + self.stagger_delay;
         }
         if !previous.is_preferred {
@@ -336,12 +337,12 @@ impl Ownership {
 
     fn accept_unresponsive_reports(&mut self, now: Timestamp, stagger_delay: Duration) -> bool {
         let intervals = self.unresponsive_reports.intervals.values();
-        let OwnershipView { is_congested, is_overloaded, .. } = self.view;
+        let OwnershipView { is_congested, is_overloaded, is_standby_overloaded, .. } = self.view;
         if is_overloaded || (!is_congested && now < self.congestion_ignored_until) {
             return false;
         }
         let (min_duration, min_age) = match self.view.peer_planner {
-            Some(planner) if planner.is_answered && is_congested => return false,
+            Some(planner) if planner.is_answered && (is_congested || is_standby_overloaded) => return false,
             _ if is_congested => (CONGESTED_REPORT_DURATION, Duration::ZERO),
             Some(planner) if planner.is_answered => (SLOW_PLANNER_REPORT_DURATION, Duration::ZERO),
             Some(_) => (Duration::ZERO, HEARTBEAT_DELAY),

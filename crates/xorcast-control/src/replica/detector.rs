@@ -275,6 +275,7 @@ impl FailureDetector {
                     .iter()
                     .any(|&peer| peer_planner.is_none_or(|planner| planner.epoch.replica == peer)),
                 is_overloaded,
+                is_standby_overloaded: now < self.overloaded_until,
                 peer_planner,
             };
             if std::mem::replace(&mut self.views[index], view) != view {

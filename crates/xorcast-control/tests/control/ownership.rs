@@ -282,6 +282,26 @@ fn planner_that_phones_answer_loses_its_cell_only_to_lasting_reports() {
     assert_eq!(cluster.list_planners(0), [1]);
 }
 
+/// journal/bugs/overloaded-standby-takes-cells.md
+#[test]
+fn overloaded_standby_replaces_only_a_planner_that_no_phone_answers() {
+    let mut cluster = Cluster::start();
+    let mut report_to_overloaded_standbys = |is_planner_answered: bool, duration_ms: u64| {
+        for _ in 0..duration_ms / 200 {
+            let now = cluster.now;
+            cluster.nodes[1..].iter_mut().for_each(|node| node.replica.record_overload(now));
+            if is_planner_answered {
+                let result = PhoneMessage::OrderResult { round: RoundTag(0), outcome: OrderOutcome::Sent };
+                cluster.send_to_planner(9, result);
+            }
+            report_unresponsive(&mut cluster, 5, 200);
+        }
+        cluster.list_planners(0)
+    };
+    assert_eq!(report_to_overloaded_standbys(true, 4000), [0]);
+    assert_eq!(report_to_overloaded_standbys(false, 600), [1]);
+}
+
 #[test]
 fn phones_hear_of_a_restarted_replica_but_not_of_a_resumed_one() {
     let mut cluster = Cluster::start();
