@@ -149,6 +149,14 @@ fn optional_acknowledgment_is_sent_only_to_shorten_an_outdated_interval() {
 }
 
 #[test]
+fn cell_whose_other_phones_are_silent_gets_every_report() {
+    let mut cell = start_requests(40);
+    assert_eq!(send_report(&mut cell, false, None), Some(Duration::from_millis(1200)));
+    cell.now += Duration::from_millis(1200);
+    assert_eq!(send_report(&mut cell, false, Some(1200)), Some(Duration::ZERO));
+}
+
+#[test]
 fn cell_whose_phones_often_stall_gets_every_report() {
     let mut cell = start_requests(40);
     let ack_intervals = [0, 1, 2, 3, 4].map(|index| {

@@ -12,8 +12,8 @@ use crate::request::RequestSlot;
 const CELL_ACK_INTERVAL: Duration = Duration::from_millis(30);
 /// In a cell with fewer requests, every report asks for an acknowledgment.
 const MIN_BUSY_REQUEST_COUNT: usize = 16;
-/// So it does while one request in this many has had a stall of [`MIN_COSTLY_STALL`]. Only a missing report shows a stall,
-/// and the bus serves the phone in vain until then.
+/// So it does while one request in this many is silent, or has had a stall of [`MIN_COSTLY_STALL`]. Only a missing report
+/// shows a stall, and the bus serves the phone in vain until then. A planner that hears no phone also plans nothing.
 const MAX_REQUESTS_PER_STALL: usize = 8;
 const MIN_COSTLY_STALL: Duration = Duration::from_millis(500);
 
@@ -43,13 +43,14 @@ impl Planner {
             epoch: self.epoch,
             serial: progress.serial,
             is_piece_set_requested: is_supply_short || is_piece_set_due,
-            ack_interval: Some(if self.are_stalls_frequent() { Duration::ZERO } else { ack_interval }),
+            ack_interval: Some(if self.are_stalls_frequent(now) { Duration::ZERO } else { ack_interval }),
         })
     }
 
-    fn are_stalls_frequent(&self) -> bool {
-        let requests =
-            self.cell.requests.iter().filter(|(_, request)| request.delivery.recovery_time >= MIN_COSTLY_STALL);
+    fn are_stalls_frequent(&self, now: Timestamp) -> bool {
+        let requests = self.cell.requests.iter().filter(|(_, request)| {
+            request.reports.is_silent(now) || request.delivery.recovery_time >= MIN_COSTLY_STALL
+        });
         MAX_REQUESTS_PER_STALL * requests.count() >= self.cell.queue.len()
     }
 }

@@ -35,7 +35,11 @@ impl ReportTimes {
     }
 
     pub fn is_listening(&self, now: Timestamp) -> bool {
-        self.listens_at <= now && now - self.get_silence_start() <= MIN_SUSPENSION
+        self.listens_at <= now && !self.is_silent(now)
+    }
+
+    pub fn is_silent(&self, now: Timestamp) -> bool {
+        now - self.get_silence_start() > MIN_SUSPENSION
     }
 
     /// Returns whether the next report should have arrived by `time`, with half a [`PROGRESS_INTERVAL`] for jitter.
