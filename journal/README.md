@@ -9,7 +9,6 @@ The testers' scripts that these files mention are not in the repository.
 - [A real crowd of 100,000 has late requests, and gets far fewer originals than in the simulator](bugs/full-venue-misses-deadlines.md)
 - [A few starved cells cost the other cells their originals](bugs/starved-cell-fills-ledger.md)
 - [A long play on a slow link is late after its cell's fault](bugs/late-long-plays.md)
-- [A small cell with a long turnaround misses its floor](bugs/turnaround-cell-misses-floor.md)
 - [An idle cell accepts requests during its outage, which their links cannot carry](bugs/idle-cell-misses-its-outage.md)
 - [A request on a slow link is late although its radio is intact](bugs/slow-link-with-intact-radio.md)
 - [Requests are late on a channel that other traffic or unknown phones use](bugs/late-on-slowed-or-unknown-channel.md)
@@ -31,16 +30,12 @@ The testers' scripts that these files mention are not in the repository.
 - [A phone without a radio is accepted before its link is measured](bugs/unmeasured-link-without-radio.md)
 - [A cache that is not verified within 2.8 s counts as intact](bugs/unverified-cache-counts-as-intact.md)
 - [A stall of a full Wi-Fi channel makes requests late](bugs/channel-stall-makes-requests-late.md)
-- [A delayed request for a rehearsal ends a later rehearsal](bugs/delayed-rehearsal-ends-later-one.md)
-- [After its token's expiry, a play ends at a jump or a long pause](bugs/expired-token-ends-resumption.md)
 - [Figures and messages of the pages mislead](bugs/figures-and-messages-mislead.md)
 - [After the loss of all of a cell's sharers, requests on slow links are late](bugs/loss-of-all-sharers.md)
 - [Retries delay accepted requests, and slow commits refuse low renditions](bugs/overload-delays-accepted-requests.md)
 - [Other phones' posters take a Wi-Fi channel from accepted requests](bugs/posters-bypass-channel.md)
 - [A phone with spare quota does not complete a spread clip](bugs/spare-quota-leaves-clip-incomplete.md)
 - [A phone's prefetches and seeks make its accepted request late](bugs/unbooked-prefetches-and-seeks.md)
-- [A cancellation answers "has changed nothing" for a revocation that has taken effect](bugs/cancellation-denies-applied-revocation.md)
-- [Four remaining faults of offline downloads and of URLs around a takedown](bugs/plays-around-a-takedown.md)
 - [A radio that stops answering counts as working](bugs/stopped-radio-counts-as-working.md)
 
 ## Limits
@@ -58,6 +53,19 @@ The manual states these, and their tests keep their assertions.
 
 ## Fixed
 
+- [Workload 409087 serves less than its floor since clips have up to eight segments](bugs/turnaround-cell-misses-floor.md)
+- [A delayed request for a rehearsal ended a later rehearsal](bugs/delayed-rehearsal-ends-later-one.md)
+- [After its token's expiry, a play ended at a jump, and a pinned URL missed a takedown](bugs/expired-token-ends-resumption.md)
+- [A cancellation answered "has changed nothing" for a revocation that had taken effect](bugs/cancellation-denies-applied-revocation.md)
+- [Faults of offline downloads and of URLs around a takedown](bugs/plays-around-a-takedown.md)
+- [A restore lost writes that all replicas had confirmed](bugs/restore-loses-confirmed-placement.md)
+- [A quiet cell ignored the ninth resumption of a request](bugs/abandoned-request-loses-allowances.md)
+- [After a bus outage, a player waited three seconds for a segment's last pieces](bugs/last-pieces-wait-for-a-dead-bus.md)
+- [An overloaded standby took cells from healthy planners](bugs/overloaded-standby-takes-cells.md)
+- [A reopened request regained the radio after `peering off`](bugs/reopened-request-regains-radio.md)
+- [Silent requests made the other phones report too seldom](bugs/silent-requests-suspend-planner.md)
+- [In a file with tabs, 1.500 beside 900 became 1.5](bugs/tab-separated-period-misread.md)
+- [Grants to unmeasured links block a small origin after a radio stall](bugs/unmeasured-links-block-origin.md)
 - [A restore revived an erased phone whose connection the log had not recorded](bugs/restore-revives-record-without-id.md)
 - [A client sometimes got a broken pipe instead of the dashboard's 413](bugs/dashboard-closes-refused-body.md)
 - [A simulated phone that crashes during a pause runs no timer after its restart](bugs/simulated-phone-loses-timers.md)
@@ -93,7 +101,6 @@ The manual states these, and their tests keep their assertions.
 - [A request that resumed after `peering off` got the radio again](bugs/resumed-request-regains-airtime.md)
 - [Origins did not follow an address that was edited for a restore](bugs/restored-move-is-not-followed.md)
 - [A restore without the origins revived retired keys, and hid tokens from a revocation](bugs/restore-without-origins-revives-credentials.md)
-- [A restore lost writes that all replicas had confirmed](bugs/restore-loses-confirmed-placement.md)
 - [A restore accepted another cluster's backup, and refused a new file system](bugs/restore-accepts-foreign-backup.md)
 - [A backlog of placement reports ended all commits](bugs/report-backlog-never-drains.md)
 - [A replacement, `clip segment` or an origin's restart ended an offline play](bugs/replacement-ends-offline-play.md)
