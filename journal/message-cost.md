@@ -30,14 +30,18 @@ The figures are cores per cell, and in parentheses the served share.
 | 4, 714 | 0.125 (47.8%) | 0.140 (47.2%) | 0.119 (45.7%) |
 | 4, 715 | 0.134 (59.9%) | 0.124 (61.0%) | not run |
 | 4, 716 | 0.129 (59.1%) | 0.127 (54.9%) | not run |
+| 4, 717 | 0.112 (47.1%) | 0.115 (46.4%) | not run |
+| 4, 718 | 0.130 (54.0%) | 0.129 (54.1%) | not run |
+| 4, 719 | 0.109 (57.7%) | 0.115 (59.7%) | not run |
+| 4, 720 | 0.112 (61.4%) | 0.106 (62.4%) | not run |
 | 6, 711, under `perf` | 0.143 (53.7%) | 0.132 (54.5%) | 0.123 (53.5%) |
 | 6, 712, under `perf` | 0.132, invalid | 0.123 (56.4%) | 0.123, invalid |
 | 6, 713, under `perf` | 0.136, invalid | 0.137, invalid | 0.124, invalid |
-| Peak memory with 4 cells; with 6, in MB | 327 to 361; 479 to 485 | 315 to 359; 484 to 506 | 419 to 473; 543 to 555 |
+| Peak memory with 4 cells; with 6, in MB | 327 to 364; 479 to 485 | 315 to 361; 484 to 506 | 419 to 473; 543 to 555 |
 
-Both together saved 5 to 21% in the four valid comparisons, and 12% on average. **Change 1 alone, at 3% on average, is within the noise of about 10%.** It lowered the kernel's time in all but one valid pair, by up to 28%.
+Both together saved 5 to 21% in the four valid comparisons, and 12% on average. **Change 1 alone shows no gain here**: 1% on average in ten pairs, which scatter by 7%. It lowered the kernel's time by 17% on average, and the rest rose.
 The benchmark hides most of its effect, because its phones already send in windows of 2 ms or more: with 4 cells, those threads woke 1,170 and 1,265 times a second before, and 1,148 and 1,217 times after.
-With 100,000 real phones they woke 5,000 to 9,500 times instead of 8,000 to 11,600, but that run also had a third to a half fewer messages, and half the cores.
+With 100,000 real phones they woke 5,000 to 9,500 times instead of 8,000 to 11,600, but that run also had a third to a half fewer messages, and half the cores. So its gain at full size is unproven.
 
 One run with `MIMALLOC_ALLOW_THP=0` (4 cells, seed 713) had 0.126 cores per cell and 358 MB. So the huge pages probably cause both most of the gain and most of the memory.
 
@@ -47,7 +51,7 @@ One run without the change was as late, and passed. Seeds 712 and 713 were there
 ## Costs
 
 - Under load, a message on a connection waits up to 4 ms in each direction. That includes the opt-out of a phone without a datagram path; each round still reads all datagrams first. The simulator does not model this delay.
-- **A loss of served share is not excluded.** With change 1, it differed by -4.2 to +1.1 points in the six valid pairs, and by -1.4 on average, with a standard error of 1.0. With both changes the mean was -0.8.
+- **A loss of served share is not excluded.** With change 1, it differed by -4.2 to +2.0 points in the ten valid pairs, and by -0.6 on average, with a standard error of 0.7. With both changes the mean was -0.8.
   Builds with equal decisions differ by 2 points in this benchmark. A delay of 2 ms on average is an unlikely cause, but only more runs can show that.
 - A replica needs 60 to 120 MB more with 4 to 6 cells. With 100,000 phones, none exceeded 1.93 GB in the first 45 s.
 - A huge page's fault can wait for the kernel's compaction of memory. No run showed that, and none had fragmented memory on purpose.
