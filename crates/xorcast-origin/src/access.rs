@@ -40,6 +40,8 @@ pub struct AccessControl {
     revocations_file: StateFile,
     verified_tokens: TokenCache,
     revocation_signal: Notify,
+    /// Notifies one task of each change of [`Self::get_last_phase`].
+    pub phase_signal: Notify,
     unconfirmed_restore_time: watch::Sender<Option<Timestamp>>,
     /// The latest [`OriginPolicy::write_revision`], or 0 while no majority answers, because it can then be outdated.
     pub write_revision: watch::Sender<u64>,
@@ -107,6 +109,7 @@ impl AccessControl {
             revocations_file: StateFile::new(path),
             verified_tokens: TokenCache::default(),
             revocation_signal: Notify::new(),
+            phase_signal: Notify::new(),
             unconfirmed_restore_time: watch::Sender::new(None),
             write_revision: watch::Sender::new(0),
         }
@@ -286,6 +289,7 @@ impl AccessControl {
         if log_index >= policy.log_index || is_newest_of_majority {
             if policy.phase != Some(answer.phase) {
                 tracing::info!(phase = ?answer.phase, "the match phase has changed");
+                self.phase_signal.notify_one();
             }
             policy.log_index = log_index;
             policy.newest_replica_index = Some(replica_index);

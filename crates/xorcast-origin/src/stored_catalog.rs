@@ -12,7 +12,7 @@ use xorcast_api::{OriginClip, Phase};
 use xorcast_net::get_timestamp;
 use xorcast_proto::{ContentId, Timestamp};
 
-use crate::access::POLICY_LIFETIME;
+use crate::access::{AccessControl, POLICY_LIFETIME};
 use crate::lock_mutex;
 use crate::state_file::StateFile;
 use crate::surveyor::Catalog;
@@ -34,8 +34,8 @@ pub struct StoredCatalog {
     started_at: Instant,
     /// What the previous process has stored, until this one has read a catalog.
     previous: Mutex<Option<(Phase, Catalog)>>,
-    /// What this process stores.
-    latest: Mutex<Option<(Phase, Catalog)>>,
+    /// The catalog that this process stores.
+    latest: Mutex<Option<Catalog>>,
 }
 
 impl StoredCatalog {
@@ -50,8 +50,8 @@ impl StoredCatalog {
         Self {
             file: StateFile::new(path),
             started_at: Instant::now(),
+            latest: previous.as_ref().map(|(_, catalog)| catalog.clone()).into(),
             previous: previous.into(),
-            latest: Mutex::default(),
         }
     }
 
@@ -60,27 +60,39 @@ impl StoredCatalog {
         lock_mutex(&self.previous).clone().filter(|_| self.started_at.elapsed() >= POLICY_LIFETIME)
     }
 
-    /// Never waits for the disk. Without a `phase`, it stores the one that permits no offline download.
-    pub fn record_catalog(&self, phase: Option<Phase>, catalog: &Catalog) {
+    /// Never waits for the disk.
+    pub fn record_catalog(&self, catalog: &Catalog) {
         *lock_mutex(&self.previous) = None;
-        let (phase, mut latest) = (phase.unwrap_or(Phase::Live), lock_mutex(&self.latest));
-        let is_stored = latest.as_ref().is_some_and(|(stored_phase, stored)| {
-            (*stored_phase, &stored.clips) == (phase, &catalog.clips)
-                && stored.requested_at.elapsed() < REFRESH_INTERVAL
-        });
+        let mut latest = lock_mutex(&self.latest);
+        let is_stored = latest
+            .as_ref()
+            .is_some_and(|stored| stored.clips == catalog.clips && stored.requested_at.elapsed() < REFRESH_INTERVAL);
         if !is_stored {
-            *latest = Some((phase, catalog.clone()));
+            *latest = Some(catalog.clone());
             self.file.mark_changed();
         }
     }
 
-    pub async fn save_changes(&self) -> Infallible {
+    /// Stores each change of the catalog or the phase. Without a phase, it stores the one that permits no offline download.
+    pub async fn save_changes(&self, access: &AccessControl) -> Infallible {
+        let follow_phase = async {
+            loop {
+                access.phase_signal.notified().await;
+                if lock_mutex(&self.latest).is_some() {
+                    self.file.mark_changed();
+                }
+            }
+        };
         let format_record = || {
-            let (phase, catalog) = lock_mutex(&self.latest).clone().expect("a catalog precedes each change");
+            let phase = access.get_last_phase().unwrap_or(Phase::Live);
+            let catalog = lock_mutex(&self.latest).clone().expect("a catalog precedes each change");
             let requested_at = get_timestamp() - catalog.requested_at.elapsed();
             serde_json::to_string(&Record { phase, requested_at, clips: catalog.clips.to_vec() })
                 .expect("a record is valid JSON")
         };
-        self.file.save_changes("the catalog", format_record).await
+        tokio::select! {
+            never = follow_phase => never,
+            never = self.file.save_changes("the catalog", format_record) => never,
+        }
     }
 }

@@ -24,7 +24,7 @@ pub async fn follow_catalog(context: Arc<Context>, api: ApiClient) {
     tokio::join!(
         read_catalogs(&context, api),
         limit_catalog_wait(&context.surveyor),
-        context.stored_catalog.save_changes()
+        context.stored_catalog.save_changes(&context.access)
     );
 }
 
@@ -35,7 +35,7 @@ async fn limit_catalog_wait(surveyor: &Surveyor) {
 }
 
 /// A read has no timeout of its own: `api` leaves a replica that is unresponsive or has no majority.
-async fn read_catalogs(Context { surveyor, library, access, stored_catalog, .. }: &Context, api: ApiClient) {
+async fn read_catalogs(Context { surveyor, library, stored_catalog, .. }: &Context, api: ApiClient) {
     let mut is_failing = false;
     loop {
         let requested_at = Instant::now();
@@ -46,7 +46,7 @@ async fn read_catalogs(Context { surveyor, library, access, stored_catalog, .. }
                 let next_content = *surveyor.next_content.borrow();
                 let catalog = Catalog::new(clips, requested_at, next_content);
                 surveyor.set_catalog(catalog.clone());
-                stored_catalog.record_catalog(access.get_last_phase(), &catalog);
+                stored_catalog.record_catalog(&catalog);
                 library.inventory.change_signal.notify_one();
                 _ = timeout(CATALOG_INTERVAL, surveyor.publication_signal.notified()).await;
             }

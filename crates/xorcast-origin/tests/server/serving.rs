@@ -103,3 +103,26 @@ async fn replaced_version_is_served_only_to_an_offline_play_that_has_its_manifes
     cluster.state.lock().unwrap().catalog[0].replaced_hashes.clear();
     wait_for_statuses(&cluster, &clip, [404, 404, 404, 403, 403], 404).await;
 }
+
+/// See journal/bugs/restarted-origin-forgets-kickoff.md. No read of the catalog follows the kickoff.
+#[tokio::test]
+async fn origin_that_restarts_without_replicas_refuses_offline_plays_after_a_kickoff_that_it_knew() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.publish_clip(1000).await;
+    let (client, url) = (cluster.create_http_client(Scope::Phone(PHONE)), cluster.format_url(0, MANIFESTS_PATH));
+    let has_status = async |expected_status: u16| {
+        let response = client.get(format!("{url}/0")).header(OFFLINE_PLAY_HEADER, "true").send().await;
+        response.is_ok_and(|response| response.status() == expected_status)
+    };
+    let path = cluster.get_path(0, "last-catalog.json");
+    let is_stored = |text: &str| std::fs::read_to_string(&path).is_ok_and(|record| record.contains(text));
+    wait_until(async || has_status(200).await && is_stored("clip-0") && is_stored("placement")).await;
+
+    cluster.state.lock().unwrap().is_partitioned.fill(true);
+    cluster.state.lock().unwrap().policies.fill(create_policy(2, xorcast_api::Phase::Live));
+    wait_until(async || is_stored("live")).await;
+    cluster.state.lock().unwrap().policies.fill(None);
+    cluster.stop_origin(0).await;
+    cluster.launch_origin(0);
+    wait_until(async || has_status(403).await).await;
+}
