@@ -64,7 +64,7 @@ pub async fn serve_phones(
     }));
     tokio::spawn(context.bind_task(async |context| measure_input_lag(&context.health, &context.input_lag).await));
     tokio::spawn(context.bind_task(async |context| {
-        push_configs(&context.configs, &context.venue, &context.phones, &context.secrets).await
+        push_configs(&context.health, &context.configs, &context.venue, &context.phones, &context.secrets).await
     }));
     handshake_runtime.spawn(record_attendance(context.clone()));
     if let (Ok(address), context) = (listener.local_addr(), context.clone()) {
@@ -140,7 +140,7 @@ async fn serve_connection(
     if reader.get_peer_protocol().capabilities.contains(Capability::Datagrams) {
         sender.send(&CoordinatorMessage::DatagramKey(key));
     }
-    send_config(&context.venue, &context.secrets, &context.configs.get_latest(), claims, &sender);
+    send_config(&context.health, &context.venue, &context.secrets, &context.configs.get_latest(), claims, &sender);
     context.deliver_session_outputs(&mut outputs).await;
     sender.send(&services.catalog.build_summary_message());
     let result = forward_messages(&context, &services, (phone, &claims), &session, (reader, &sender), &path).await;

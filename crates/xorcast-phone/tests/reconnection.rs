@@ -230,3 +230,48 @@ async fn phone_without_a_radio_link_tests_its_connection_while_the_app_uses_the_
     };
     tokio::join!(check_probes(true), check_probes(false));
 }
+
+/// journal/bugs/expiry-in-rotation-reconnects-forever.md
+#[tokio::test]
+async fn no_expiry_renewal_or_disconnection_causes_reconnections_without_a_delay() {
+    use xorcast_net::{Claims, Token};
+
+    const RECONNECTION_COUNT: u32 = 3;
+    // The replica renews the token for `renewal_lifetime`, and then sends `last_message`.
+    let check_delays = async |renewal_lifetime: Duration, last_message: CoordinatorMessage| {
+        let venue = VenueParameters::reference(50);
+        let topology = Topology::allocate_loopback(3, 1, venue.cell_count).unwrap();
+        let setup = ClusterSetup::generate(venue, topology).unwrap();
+        let mut config = xorcast_config::ClusterConfig { emulate_control_rtt: false, ..setup.config.clone() };
+        let new_key = xorcast_coding::SigningKey::generate();
+        config.trust.token_key = new_key.verifying_key().with_previous_key(config.trust.token_key);
+        let claims = Claims::new(Scope::Phone(PhoneId(1)), Duration::from_hours(2));
+        let expires_at = claims.expires_at - Duration::from_hours(2) + renewal_lifetime;
+        let renewed_token = Some(Token::issue(Claims { expires_at, ..claims }, &new_key).as_str().to_owned());
+        let update = xorcast_proto::ConfigUpdate { config: config.to_toml(), renewed_token };
+        let messages = [CoordinatorMessage::ConfigChanged(Box::new(update)), last_message];
+
+        let listener = config.coordinators[0].phone_address.listen().unwrap();
+        let acceptor = Acceptor::new(&config, &setup.coordinator.tls).unwrap();
+        let (directory, token) = (tempfile::tempdir().unwrap(), Token::issue(claims, &setup.coordinator.token_key));
+        let options = PhoneOptions::new(config, token, directory.path().to_owned(), CellId(0), 1 << 20);
+        let _phone = Phone::start(options).await.unwrap();
+        let (mut connections, mut first_answer_at) = (Vec::new(), None);
+        while connections.len() <= RECONNECTION_COUNT as usize {
+            let attempt = timeout(Duration::from_secs(60), listener.accept()).await.expect("the phone stays away");
+            let Ok((_, reader, mut writer)) = acceptor.accept(attempt.unwrap().0, 1 << 20, Ok).await else { continue };
+            first_answer_at.get_or_insert_with(std::time::Instant::now);
+            for message in &messages {
+                _ = writer.send(message).await;
+            }
+            connections.push((reader, writer));
+        }
+        let elapsed = first_answer_at.unwrap().elapsed();
+        assert!(elapsed >= Duration::from_millis(200) * RECONNECTION_COUNT, "{elapsed:?} after {:?}", messages[1]);
+    };
+    tokio::join!(
+        check_delays(Duration::from_hours(2), CoordinatorMessage::TokenExpired),
+        check_delays(Duration::from_hours(1), CoordinatorMessage::TokenExpired),
+        check_delays(Duration::from_hours(2), CoordinatorMessage::Disconnect { reconnect_after: Duration::ZERO }),
+    );
+}

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use xorcast_config::{ClusterConfig, ConfigError, ServerRole};
-use xorcast_net::{ConfigFile, Connector, Dialer, ProxySettings, Token, replace_file};
+use xorcast_net::{ConfigFile, Connector, Dialer, ProxySettings, Rejection, Token, TokenError, replace_file};
 use xorcast_phone_core::{Output, Phone as Delivery};
 use xorcast_proto::{ConfigUpdate, Timestamp};
 
@@ -72,6 +72,13 @@ fn select_token(cluster: &ClusterConfig, token: &Token, renewed_token: Option<To
     renewed_token.filter(is_better).unwrap_or_else(|| token.clone())
 }
 
+/// Returns whether `rejection` of `rejected_token` holds for `token` too. An expiry holds unless `token` expires later.
+pub(super) fn is_rejection_applicable(rejection: Rejection, rejected_token: &Token, token: &Token) -> bool {
+    let get_expiry = |token: &Token| token.read_unverified_claims().ok().map(|claims| claims.expires_at);
+    token == rejected_token
+        || rejection == Rejection::Token(TokenError::Expired) && get_expiry(token) <= get_expiry(rejected_token)
+}
+
 /// The addresses that work are stored before a configuration that may lack them.
 fn save_credentials(
     credentials: &Credentials,
@@ -130,13 +137,14 @@ impl Driver {
         Ok(())
     }
 
-    /// Replaces `rejected_token` with the app's token. While a rotation is in progress, that can outlast its renewal,
-    /// or the renewal's key.
-    pub(super) fn discard_rejected_renewal(&self, rejected_token: &Token) {
+    /// Replaces `rejected_token` with the app's token, unless `rejection` holds for both. While a rotation is in
+    /// progress, the app's token can outlast its renewal, or the renewal's key.
+    pub(super) fn discard_rejected_renewal(&self, rejected_token: &Token, rejection: Rejection) {
         let choose_token = |cluster: &ClusterConfig, current: &Token| {
             let app_token = self.app_token.lock().clone();
             let is_trusted = app_token.verify(&cluster.trust.token_key, Timestamp(0)).is_ok();
-            if is_trusted && current == rejected_token { app_token } else { current.clone() }
+            let is_usable = is_trusted && !is_rejection_applicable(rejection, rejected_token, &app_token);
+            if is_usable && current == rejected_token { app_token } else { current.clone() }
         };
         self.replace_credentials(|current| Ok(current.clone()), choose_token)
             .expect("the configuration has a connector, so it is valid");

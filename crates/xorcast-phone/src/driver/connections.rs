@@ -95,7 +95,8 @@ impl super::Driver {
             self.set_replica_unreachable(replica, result.is_err());
             match result {
                 Ok((reader, writer)) => {
-                    backoff.record_connection(get_timestamp());
+                    let connected_at = get_timestamp();
+                    backoff.record_connection(connected_at);
                     // The phone can have been offline at its start, and each network has its own name servers.
                     self.dialer.prefetch_names();
                     let sender = writer.spawn_sender(MAX_MESSAGE_BYTES);
@@ -141,7 +142,10 @@ impl super::Driver {
                     self.set_replica_sender(replica, None);
                     if let Ok(reconnect_after) = result {
                         if !tester.has_unanswered_echo() {
-                            self.defer_connection(reconnect_after, &mut resumptions).await;
+                            // No demand shortens the interval between two connections below the shortest backoff.
+                            let min_delay = RECONNECT_DELAYS.start().saturating_sub(get_timestamp() - connected_at);
+                            let deferral = self.defer_connection(reconnect_after, &mut resumptions);
+                            tokio::join!(deferral, tokio::time::sleep(min_delay));
                         }
                         (backoff, was_connected) = (Backoff::new(get_timestamp(), RECONNECT_DELAYS), false);
                         continue;
@@ -247,7 +251,12 @@ impl super::Driver {
                     }
                     SessionMessage::EchoReply { id } => tester.record_answer(id),
                     SessionMessage::Catalog(message) => self.catalog.handle_message(replica, *message),
-                    SessionMessage::TokenExpired => self.handle_token_expiry(replica, token),
+                    SessionMessage::TokenExpired => {
+                        let has_later_token = self.handle_token_expiry(replica, token);
+                        if has_later_token {
+                            return Err(ReceiveError::Closed);
+                        }
+                    }
                     SessionMessage::DatagramKey(key) => datagrams.set_key(&key),
                     SessionMessage::ConfigChanged(update) => self.apply_config_update(replica, *update),
                 },

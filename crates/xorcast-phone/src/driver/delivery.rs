@@ -13,6 +13,7 @@ use xorcast_proto::{OriginRequest, PhoneMessage, ReplicaIndex, RequestSerial, Ti
 use xorcast_radio::{ConfirmationId, FrameBatch, RadioCommand, RadioSender};
 
 use super::Driver;
+use super::configuration::is_rejection_applicable;
 use super::replica_sender::ReplicaSender;
 use crate::files::run_blocking;
 use crate::gateway::ClipSource;
@@ -245,24 +246,25 @@ impl Driver {
         self.fail_requests(rejection.into(), |request| is_revoked || !request.is_accepted());
     }
 
-    /// `replica` keeps its connection with `token` only for the accepted requests.
-    pub(super) fn handle_token_expiry(&self, replica: ReplicaIndex, token: &Token) {
+    /// `replica` keeps its connection with `token` only for the accepted requests. Returns whether the phone has a token
+    /// that expires later, with which the caller must replace the connection.
+    pub(super) fn handle_token_expiry(&self, replica: ReplicaIndex, token: &Token) -> bool {
         self.set_grace_connection(replica, true);
         self.handle_rejection(replica, token, EXPIRY);
-        if *token == self.get_credentials().token {
+        let has_later_token = !is_rejection_applicable(EXPIRY, token, &self.get_credentials().token);
+        if !has_later_token {
             self.fail_requests(EXPIRY.into(), |request| !request.is_accepted());
-        } else {
-            self.network_changes.send_replace(());
         }
+        has_later_token
     }
 
-    /// `replica` has refused a connection with `token`. That is ignored if the phone has since got another token.
+    /// `replica` has refused a connection with `token`. That is ignored unless it holds for the phone's token.
     pub(super) fn handle_rejection(&self, replica: ReplicaIndex, token: &Token, rejection: Rejection) {
         if matches!(rejection, Rejection::Token(TokenError::Expired | TokenError::InvalidSignature)) {
-            self.discard_rejected_renewal(token);
+            self.discard_rejected_renewal(token, rejection);
         }
         let mut state = self.delivery.lock();
-        if *token != self.get_credentials().token {
+        if !is_rejection_applicable(rejection, token, &self.get_credentials().token) {
             return;
         }
         state.revoking_replicas.remove(&replica);
