@@ -63,7 +63,7 @@ struct PolicyState {
     settled_revision: u64,
     /// The later ones, each with the time of its first answer.
     unsettled_revisions: VecDeque<(Instant, u64)>,
-    /// The time of the latest answer that has completed a majority.
+    /// A majority has answered requests that were sent at this time or later.
     majority_heard_at: Option<Timestamp>,
 }
 
@@ -131,8 +131,10 @@ impl AccessControl {
         lock_mutex(&self.policy).settled_revision
     }
 
-    pub fn get_majority_time(&self) -> Option<Timestamp> {
-        lock_mutex(&self.policy).majority_heard_at
+    /// Returns when this process last heard from a majority, and the latest write revision that it has heard of.
+    pub fn get_latest_contact(&self) -> (Option<Timestamp>, u64) {
+        let policy = lock_mutex(&self.policy);
+        (policy.majority_heard_at, policy.write_revision)
     }
 
     /// Returns the phase, or `None` without recent answers from a majority.
@@ -300,7 +302,9 @@ impl AccessControl {
         }
         let has_majority = policy.has_majority(self.config.coordinators.len());
         if has_majority {
-            policy.majority_heard_at = Some(get_timestamp());
+            let mut ages = Vec::from_iter(policy.answers.values().map(|(requested_at, _)| requested_at.elapsed()));
+            ages.sort_unstable();
+            policy.majority_heard_at = Some(get_timestamp() - ages[self.config.coordinators.len() / 2]);
         }
         self.set_write_revision(if has_majority { policy.write_revision } else { 0 });
         policy.revoked_token_ids.add_ids(answer.revoked_token_ids)

@@ -48,13 +48,15 @@ pub fn build_router(context: Arc<Context>, token: &xorcast_net::Token) -> Router
         state.phone_contact.add_to_report(&mut report);
         let disk_fault = state.disk_monitor.get_fault().map(|fault| fault.to_string());
         let is_ready = check_service(&state).is_ok();
+        let (majority_heard_at, heard_write_revision) = state.access.get_latest_contact();
         Json(NodeReport {
             is_ready,
             token_id,
             token_key,
             disk_fault,
             settled_write_revision: state.access.get_settled_revision(),
-            majority_heard_at: state.access.get_majority_time(),
+            majority_heard_at,
+            heard_write_revision,
             archive_fault: state.archive.get_fault(),
             abandoned_logs: state.archive.list_abandoned_logs().iter().map(|path| path.display().to_string()).collect(),
             ..report

@@ -58,6 +58,9 @@ pub struct NodeReport {
     /// When an origin last had the answers of a majority of the replicas, since its start.
     #[serde(default)]
     pub majority_heard_at: Option<Timestamp>,
+    /// The latest write that an origin has heard of, however recently.
+    #[serde(default)]
+    pub heard_write_revision: u64,
     /// The files in which an origin keeps log entries that a restore has discarded.
     #[serde(default)]
     pub abandoned_logs: Vec<String>,
@@ -102,6 +105,7 @@ impl NodeReport {
             archive_fault: None,
             settled_write_revision: 0,
             majority_heard_at: None,
+            heard_write_revision: 0,
             abandoned_logs: Vec::new(),
             applied_log_index: 0,
             log_write_s: 0.0,

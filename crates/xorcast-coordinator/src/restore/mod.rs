@@ -47,8 +47,9 @@ pub struct RestoreOptions {
 pub enum Completeness {
     /// The restore has read a replica's directory, or it lists the replicas' writes as lost.
     Known,
-    /// An origin last heard from the replicas at this time, and cannot know whether they have run on.
-    Until(Timestamp),
+    /// An origin last heard from the replicas at `time`, and cannot know whether they have run on. With
+    /// `has_unarchived_writes`, the logs also lack earlier writes, and no origin can tell whether those were confirmed.
+    Until { time: Timestamp, has_unarchived_writes: bool },
     /// No running origin has heard from them, or can tell when it has.
     Unknown,
 }
@@ -76,8 +77,15 @@ impl RestorePlan {
             let log = backup.insert(ReplayedLog::from_backup(bytes, SharedVenue::default()).await?);
             known_configs.extend(parse_stored_config(log)?);
         }
-        let Sources { mut config, known_configs, logs, settled_write_revision, majority_heard_at, is_cluster_running } =
-            read_sources(&options, known_configs).await?;
+        let Sources {
+            mut config,
+            known_configs,
+            logs,
+            settled_write_revision,
+            majority_heard_at,
+            heard_write_revision,
+            is_cluster_running,
+        } = read_sources(&options, known_configs).await?;
         options.secrets.check_keys(&config).map_err(io::Error::other)?;
         if let Some((backup, bytes)) = backup.as_ref().zip(backup_bytes) {
             check_state(&backup.application.read_state(), &config).map_err(io::Error::other)?;
@@ -114,7 +122,9 @@ impl RestorePlan {
         } else if options.preferred_origin.is_some() && options.replica_directories.is_empty() {
             losses.push("any write that only the replicas have; name their data directories with --replica".to_owned());
         } else if options.replica_directories.is_empty() {
-            completeness = majority_heard_at.map_or(Completeness::Unknown, Completeness::Until);
+            let has_unarchived_writes = read_write_revision < Some(heard_write_revision);
+            completeness = majority_heard_at
+                .map_or(Completeness::Unknown, |time| Completeness::Until { time, has_unarchived_writes });
         }
         let (name, log) = match selected_index.map(|index| sources.remove(index)) {
             Some(source) => (source.format_name(), source.log),

@@ -83,6 +83,8 @@ pub struct Sources {
     pub settled_write_revision: u64,
     /// The latest [`xorcast_rollout::NodeReport::majority_heard_at`] of the running origins.
     pub majority_heard_at: Option<Timestamp>,
+    /// The highest [`xorcast_rollout::NodeReport::heard_write_revision`] of the running origins.
+    pub heard_write_revision: u64,
     /// Some replica is ready, so the archives can still grow.
     pub is_cluster_running: bool,
 }
@@ -121,12 +123,15 @@ pub async fn read_sources(options: &RestoreOptions, mut known_configs: Vec<Clust
             let settled_write_revision = revisions.max().unwrap_or_default();
             let majority_heard_at =
                 survey.origins.list_samples().filter_map(|(_, sample)| sample.report.majority_heard_at).max();
+            let heard_revisions = survey.origins.list_samples().map(|(_, sample)| sample.report.heard_write_revision);
+            let heard_write_revision = heard_revisions.max().unwrap_or_default();
             return Ok(Sources {
                 config,
                 known_configs,
                 logs,
                 settled_write_revision,
                 majority_heard_at,
+                heard_write_revision,
                 is_cluster_running,
             });
         }

@@ -60,7 +60,13 @@ fn print_losses(plan: &RestorePlan) {
         [] => println!("No archived write is lost."),
         losses => println!("The restore loses:\n- {}", losses.join("\n- ")),
     }
-    if let Completeness::Until(time) = plan.completeness {
+    if let Completeness::Until { time, has_unarchived_writes } = plan.completeness {
+        if has_unarchived_writes {
+            println!(
+                "The restore loses the latest writes, of which an origin has heard, but which no archive has yet. If the \
+                 replicas confirmed one, {REMEDY}."
+            );
+        }
         let time = super::token::format_time(time.0 / 1_000_000);
         println!(
             "An origin last heard from a majority of the replicas at {time}. If they took a write after that, {REMEDY}."

@@ -493,3 +493,21 @@ async fn restore_states_how_long_the_origins_have_followed_the_replicas_and_asks
     )
     .await;
 }
+
+/// journal/bugs/restore-dates-lost-write-too-late.md. The origin hears of the takedown only just before the failure.
+#[tokio::test]
+async fn restore_names_the_loss_of_a_confirmed_write_that_a_restarted_origin_has_not_archived() {
+    run_restore_script(
+        r#"
+        publish_clip foul; wait_for_archives; stop_origins 0 1
+        for index in 0 1; do mv hosts/origin-$index/origin-$index/archive archive-$index; done
+        xorcast clip take-down foul
+        touch hosts/origin-0/origin-0/archive; start_server origin-0
+        wait_until "call_api ${origin_urls[0]}/v1/node | grep 'majority_heard_at.:[0-9]'"
+        kill_replicas 0 1 2
+        xorcast restore --dry-run --archive 0=archive-0/log.redb --archive 1=archive-1/log.redb > losses.txt
+        grep 'the latest writes' losses.txt
+        "#,
+    )
+    .await;
+}
