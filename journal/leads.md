@@ -31,6 +31,10 @@ Suspicions of independent model testers and developers that no test has confirme
 | Moves | With three origins, a probe may erase a failover's record. A dead radio could not be moved in `live`. |
 | Partitions | With `replicas_per_phone = 2`, a takeover 9 s after a long partition made 30 requests late once. A partial partition at a round trip of 400 ms made one late in two runs. All were on busy cores |
 | Admission | A mover with eight requests finished after up to 19.9 s. Movers may lack a reserve for a clip that is popular in one cell only; a wider reserve was dropped because seed 4391 then served 33% instead of 37%. Four slow phones of 36 once seemed to halve the admissions. Two seeds serve 17 and 22% fewer requests, probably because of the reserves for whole phones. `merge_demands` keeps reused phone slots, so it may combine different phones. Relays may evict pieces that delayed orders need |
+| Cancellations | `PUT /v1/rehearsal` and an origin's publication ignore `Xorcast-Cancel` |
+| Open files | With more phones than the file limit allows, up to 9 of 62 first reads got 503, also before [the slack in files](open-files.md) |
+| Displaced phones | From reading: a phone that a replica displaces can [miss catalog events for 90 s](bugs/displaced-phone-misses-takedown.md). No run with real replicas has shown it |
+| Origins' stored phase | From reading: after a restart, one stale replica's answer can replace a stored `live` with an earlier phase |
 
 ## Not reproduced
 

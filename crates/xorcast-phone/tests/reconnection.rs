@@ -275,3 +275,31 @@ async fn no_expiry_renewal_or_disconnection_causes_reconnections_without_a_delay
         check_delays(Duration::from_hours(2), CoordinatorMessage::Disconnect { reconnect_after: Duration::ZERO }),
     );
 }
+
+/// journal/bugs/displaced-phone-misses-takedown.md
+#[tokio::test]
+#[should_panic(expected = "known bug: a displaced subscriber hears of no takedown")]
+async fn displaced_phone_with_a_subscription_returns_in_time_for_a_takedown() {
+    let venue = VenueParameters::reference(50);
+    let topology = Topology::allocate_loopback(1, 1, venue.cell_count).unwrap();
+    let setup = ClusterSetup::generate(venue, topology).unwrap();
+    let listener = setup.config.coordinators[0].phone_address.listen().unwrap();
+    let (directory, token) = (tempfile::tempdir().unwrap(), setup.issue_token(Scope::Phone(PhoneId(1))));
+    let options = PhoneOptions::new(setup.config.clone(), token, directory.path().to_owned(), CellId(0), 0);
+    let phone = Phone::start(options).await.unwrap();
+    let _events = phone.get_catalog().subscribe();
+    let acceptor = Acceptor::new(&setup.config, &setup.coordinator.tls).unwrap();
+    let mut connections = Vec::new();
+    // A stall of the test resembles a resumption, which ends one wait.
+    for _ in 0..3 {
+        let (_, reader, mut writer) = loop {
+            if let Ok(connection) = acceptor.accept(listener.accept().await.unwrap().0, 1 << 20, Ok).await {
+                break connection;
+            }
+        };
+        _ = writer.send(&CoordinatorMessage::Disconnect { reconnect_after: Duration::from_secs(90) }).await;
+        connections.push((reader, writer));
+        let attempt = timeout(Duration::from_secs(4), listener.accept()).await;
+        drop(attempt.expect("known bug: a displaced subscriber hears of no takedown"));
+    }
+}
