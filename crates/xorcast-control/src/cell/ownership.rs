@@ -186,8 +186,7 @@ impl Ownership {
         if previous.peer_planner.is_some_and(|planner| !planner.is_leaving) {
             self.peer_lost_at = now;
         }
-        let was_answered = previous.peer_planner.is_some_and(|planner| planner.is_answered);
-        if previous.is_congested || previous.is_overloaded || (previous.is_standby_overloaded && was_answered) {
+        if previous.is_congested || previous.is_overloaded {
             self.congestion_ignored_until = now + self.stagger_delay;
         }
         if !previous.is_preferred {
@@ -342,7 +341,7 @@ impl Ownership {
             return false;
         }
         let (min_duration, min_age) = match self.view.peer_planner {
-            Some(planner) if planner.is_answered && (is_congested || is_standby_overloaded) => return false,
+            Some(planner) if planner.is_answered && is_congested => return false,
             _ if is_congested => (CONGESTED_REPORT_DURATION, Duration::ZERO),
             Some(planner) if planner.is_answered => (SLOW_PLANNER_REPORT_DURATION, Duration::ZERO),
             Some(_) => (Duration::ZERO, HEARTBEAT_DELAY),
@@ -360,6 +359,9 @@ impl Ownership {
             self.own_epoch.is_some() || self.view.peer_planner.is_some_and(|planner| planner.phone_count > 0);
         if !has_known_planner || intervals.clone().count() >= REPORTER_QUORUM {
             return true;
+        }
+        if is_standby_overloaded && self.view.peer_planner.is_some_and(|planner| planner.is_answered) {
+            return false;
         }
         let required_duration = MINORITY_REPORT_DURATION + stagger_delay;
         let is_confirmed = self.view.peer_planner.is_some_and(|planner| planner.is_isolated);

@@ -284,22 +284,24 @@ fn planner_that_phones_answer_loses_its_cell_only_to_lasting_reports() {
 
 /// journal/bugs/overloaded-standby-takes-cells.md
 #[test]
-fn overloaded_standby_replaces_only_a_planner_that_no_phone_answers() {
-    let mut cluster = Cluster::start();
-    let mut report_to_overloaded_standbys = |is_planner_answered: bool, duration_ms: u64| {
-        for _ in 0..duration_ms / 200 {
-            let now = cluster.now;
-            cluster.nodes[1..].iter_mut().for_each(|node| node.replica.record_overload(now));
-            if is_planner_answered {
+fn overloaded_standby_replaces_an_answered_planner_only_for_a_quorum_of_phones() {
+    for (is_overloaded, is_answered, phone_count, expected_planner) in
+        [(false, true, 2, 1), (true, true, 2, 0), (true, true, 3, 1), (true, false, 2, 1)]
+    {
+        let mut cluster = Cluster::start();
+        for _ in 0..10 {
+            if is_overloaded {
+                let now = cluster.now;
+                cluster.nodes[1..].iter_mut().for_each(|node| node.replica.record_overload(now));
+            }
+            if is_answered {
                 let result = PhoneMessage::OrderResult { round: RoundTag(0), outcome: OrderOutcome::Sent };
                 cluster.send_to_planner(9, result);
             }
-            report_unresponsive(&mut cluster, 5, 200);
+            report_unresponsive(&mut cluster, phone_count, 200);
         }
-        cluster.list_planners(0)
-    };
-    assert_eq!(report_to_overloaded_standbys(true, 4000), [0]);
-    assert_eq!(report_to_overloaded_standbys(false, 600), [1]);
+        assert_eq!(cluster.list_planners(0), [expected_planner], "{is_overloaded}, {is_answered}, {phone_count}");
+    }
 }
 
 #[test]
