@@ -83,7 +83,7 @@ impl Leases {
             leases: FxHashMap::default(),
             selection_limit: usize::MAX,
             poll: None,
-            pace: RenewalPace { check_interval: LEASE_DURATION, ..RenewalPace::new(0) },
+            pace: RenewalPace { check_interval: LEASE_DURATION, ..RenewalPace::new(0, false) },
             path: PathMonitor::default(),
         }
     }
@@ -246,7 +246,7 @@ impl Leases {
             let answered_lease = self.leases.get_mut(&phone).filter(|lease| lease.unanswered_count == 0);
             answered_lease.into_iter().for_each(|lease| lease.next_request_at = now);
         }
-        self.pace = RenewalPace::new(self.count_responsive_phones());
+        self.pace = RenewalPace::new(self.count_responsive_phones(), context.shared.load_control.search_effort < 1.0);
         let is_due = |lease: &Lease| {
             lease.is_selected
                 && lease.next_request_at <= now
