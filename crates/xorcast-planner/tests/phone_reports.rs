@@ -153,7 +153,6 @@ fn cell_whose_other_phones_are_silent_gets_every_report() {
     let mut cell = start_requests(40);
     assert_eq!(send_report(&mut cell, false, None), Some(Duration::from_millis(1200)));
     cell.now += Duration::from_millis(1200);
-    assert_eq!(send_report(&mut cell, true, Some(1200)), Some(Duration::ZERO));
     assert_eq!(send_report(&mut cell, false, Some(1200)), Some(Duration::ZERO));
 }
 

@@ -28,12 +28,11 @@ impl Planner {
         let request = &self.cell.requests[slot];
         let ack_interval = match self.cell.queue.len() {
             ..MIN_BUSY_REQUEST_COUNT => Duration::ZERO,
-            _ if self.are_stalls_frequent(now) => Duration::ZERO,
             request_count => MAX_ACK_INTERVAL.min(CELL_ACK_INTERVAL * request_count as u32),
         };
         let is_supply_short =
             request.segments.iter().any(|segment| segment.is_supply_short && segment.reported_deficit > 0);
-        // Many requests have ended or stalled since the phone's last acknowledgment.
+        // Many requests have ended since the phone's last acknowledgment.
         let is_interval_outdated = progress.get_interval() > Some(2 * ack_interval.max(PROGRESS_INTERVAL));
         let is_needed =
             !progress.is_ack_optional || is_interval_outdated || (is_supply_short && progress.pieces.is_none());
@@ -44,7 +43,7 @@ impl Planner {
             epoch: self.epoch,
             serial: progress.serial,
             is_piece_set_requested: is_supply_short || is_piece_set_due,
-            ack_interval: Some(ack_interval),
+            ack_interval: Some(if self.are_stalls_frequent(now) { Duration::ZERO } else { ack_interval }),
         })
     }
 
