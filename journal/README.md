@@ -6,6 +6,7 @@ The testers' scripts that these files mention are not in the repository.
 
 ## Open
 
+- [A displaced phone reports a takedown up to 90 s late](bugs/displaced-phone-misses-takedown.md)
 - [A real crowd of 100,000 has late requests, and gets far fewer originals than in the simulator](bugs/full-venue-misses-deadlines.md)
 - [A few starved cells cost the other cells their originals](bugs/starved-cell-fills-ledger.md)
 - [A long play on a slow link is late after its cell's fault](bugs/late-long-plays.md)
@@ -53,6 +54,9 @@ The manual states these, and their tests keep their assertions.
 
 ## Fixed
 
+- [A token that expired during a key rotation made the phone reconnect without end](bugs/expiry-in-rotation-reconnects-forever.md)
+- [An origin that restarted without replicas forgot a kickoff that it knew](bugs/restarted-origin-forgets-kickoff.md)
+- [A restore lost a confirmed write from before the time that it named](bugs/restore-dates-lost-write-too-late.md)
 - [Workload 409087 serves less than its floor since clips have up to eight segments](bugs/turnaround-cell-misses-floor.md)
 - [A delayed request for a rehearsal ended a later rehearsal](bugs/delayed-rehearsal-ends-later-one.md)
 - [After its token's expiry, a play ended at a jump, and a pinned URL missed a takedown](bugs/expired-token-ends-resumption.md)

@@ -37,6 +37,9 @@ Both builds on 14 new seeds of 4 cells (7221 to 7226, 7231 to 7238), with [the r
 The differences of the served share range from -2.1 to +2.1 points, and their mean has a standard error of 0.3. The added waste suggests a true cost of 0.1 to 0.2 points, which these runs cannot resolve.
 Two `reference` venues of 4 cells served 83.9 and 85.3% before, and 83.9 and 85.5% after, with 67 and 59 lease messages per request.
 
+**That estimate was too low.** In the whole `crowd`, with 40 cells and more suspended apps, seeds 48103 and 48104 served 66.0 and 59.4% with this pace, and 66.5 and 60.2% without it. Half a point more started within 1 s, too.
+So a planner now uses it only while its search effort is reduced. The figures below predate that; [the large runs](time-account.md#results-on-replicas-of-4-cores) have both rules.
+
 ## On real connections
 
 Messages per request in the replica's benchmark, one run each. The first row has 20 cells and another seed; the others have 4 cells, seed 7201, and development builds of this release. The checker passed in all.
