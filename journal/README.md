@@ -54,6 +54,7 @@ The manual states these, and their tests keep their assertions.
 
 ## Fixed
 
+- [An upload failed while all origins restarted together](bugs/upload-meets-common-restart.md)
 - [A token that expired during a key rotation made the phone reconnect without end](bugs/expiry-in-rotation-reconnects-forever.md)
 - [An origin that restarted without replicas forgot a kickoff that it knew](bugs/restarted-origin-forgets-kickoff.md)
 - [A restore lost a confirmed write from before the time that it named](bugs/restore-dates-lost-write-too-late.md)

@@ -34,6 +34,8 @@ const MAX_FAILED_PROBES: u32 = 4;
 /// in a change of the configuration.
 const RESTART_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// An upload without a copy is repeated only within this time. All origins restart together at a step of the replicas' clocks.
+const COMMON_RESTART_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -106,6 +108,7 @@ impl Publisher {
             let probe = self.wait_until_unresponsive(address, &is_stored);
             (address, tokio::select! { result = upload => result, cause = probe => Err(cause) })
         };
+        let started_at = Instant::now();
         let mut uploads =
             FuturesUnordered::from_iter(self.addresses.iter().map(|address| attempt_upload(address, Duration::ZERO)));
         let mut awaited = BTreeSet::from_iter(self.addresses.iter());
@@ -132,7 +135,8 @@ impl Publisher {
             }
             if uploads.is_empty()
                 && manifests.len() < self.min_copy_count
-                && first_stored_at.is_some_and(|time| time.elapsed() < RESTART_TIMEOUT)
+                && first_stored_at
+                    .map_or(started_at.elapsed() < COMMON_RESTART_TIMEOUT, |time| time.elapsed() < RESTART_TIMEOUT)
             {
                 let failed_addresses = self.addresses.iter().filter(|address| causes.contains_key(address));
                 uploads.extend(failed_addresses.map(|address| attempt_upload(address, RETRY_INTERVAL)));
