@@ -373,3 +373,69 @@ cannot show a gain, and the comparisons below run both versions on the same host
 - Rounds were 22% of the process, admissions 10%, TCP reads and writes 13%, datagrams 6%, and waking threads 8%. The API, handshakes, Raft and its log took 4 to 5% each.
 - The leader kept 1 GB more than the followers from the fill on, and peaked at 3.7 GB when the archives fetched a snapshot.
 - Eight cells moved between healthy replicas in the first 45 s, and the replica that then had 23 cells held 19,500 files.
+
+### Question: do five replicas of 4 cores now serve the crowd, also when the leader loses power?
+
+[The benchmark](replica-benchmark.md) has neither the tunnel, nor the other cells' commits, nor takeovers. Six further runs on three sets of hosts used 490 core-hours. The letter names the set.
+
+### Results on replicas of 4 cores
+
+| Build | Hosts | Power loss | Served | Played | Startup p50; p99 | Late or unfinished | Cores per cell | Messages per request | Commit, first 5 s | Leader's memory at 45 s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Simulated, a4d25a06 | | | 65.3% | 99.9% | 0.27; 2.3 s | 0 | | | | |
+| **0.5.0** | B | | 52.5% | 82.4% | 0.91; 13.4 s | 569 | 0.083, saturated | 264 | 37 to 58 ms | 2.4 GB |
+| a4d25a06: all changes but the following | B | | 58.4% | 96.0% | 0.56; 6.1 s | 21 | 0.078 | 183 | 36 to 48 ms | 1.9 GB |
+| 752e1e75: [no takeover by an overloaded standby](bugs/overloaded-standby-takes-cells.md) | C | | 63.1% | 99.6% | 0.49; 3.2 s | 0 | 0.078 | 175 | 28 to 56 ms | 1.9 GB |
+| **b6020f9b**: late renewals only under load | C | | **64.0%** | **99.6%** | 0.44; **2.9 s** | **0** | 0.077 | 183 | 25 to 31 ms | 1.9 GB |
+| An earlier merge, before the late renewals | A | At 22 s | 59.7% | 99.2% | 0.51; 4.0 s | 1, by 0.15 s | | | 33 to 50 ms | |
+| 752e1e75 | C | At 21 s | 60.2% | 96.0% | 0.55; 8.2 s | 3, by up to 1.2 s | | | 20 to 27 ms | |
+
+The run of b6020f9b also had [one patch](bugs/silent-requests-suspend-planner.patch) for cells with many stalls. The leader returned 23 s after each power loss.
+0.5.0 sent 18 orders after an opt-out, and no other run did. No run had a wrong byte or forgot a placement.
+
+**No phone host or origin was starved**: none lost 2% of its time in the burst. The replicas' hosts lost 0 to 10%, more when they were fuller. Only the first two real rows share their hosts, and each row is one run,
+so the step from 58.4 to 63.1% can be the hosts' as well as the fix's. The two runs with a power loss show how much single runs vary.
+
+The account of b6020f9b. A decision took 0.20 s at the median, and 1.6 s at p99.
+
+| Phase | Half, 90%, last | Limit | Hosts | Computing | Kernel | Disk | Stolen | Idle |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Fill, by host | 159, 163, 172 s | 7 s, as above | | | | | | |
+| Halftime, last completion by cell | 96, 102, 106 s | The simulator: 96, 101, 106 s | Replicas, first 45 s | 33 | 40 | 0 | 2 | 24 |
+| | | | Origins | 6 | 10 | 0 | 0 | 83 |
+| | | | Phones | 12 | 18 | 1 | 0 | 69 |
+
+The last cells end with the simulator's, because their last requests arrive last. Served share is lost from 20 to 30 s, at 51.6 against 60.1%, when the hosts are fullest.
+
+| A replica, first 45 s | Cores | Messages per request | |
+| --- | --- | --- | --- |
+| The process | 1.55 | Orders; their results | 61; 8 |
+| The planners' threads; of those, the rounds | 0.95; 0.50 | `Progress`; its acknowledgments | 29; 9 |
+| Connections; handshakes | 0.17; 0.12 | Leases | 26 |
+| API, Raft and the replica's thread | 0.3; 0.4 at the leader | `Status`; echoes and their replies | 10; 10 |
+| The host, without the process: mostly the tunnel | 1.4 | Fetches and results; all others | 8; 22 |
+
+### The same machine, alternately
+
+`xorcast-bench` with 20 cells and release builds, seeds 48201 to 48203. Both servers had the new phones, which use none of the omissions that need a new replica. Every run passed the checker.
+
+| | Cores per cell | Messages per request | Served, % |
+| --- | --- | --- | --- |
+| A quiet machine: 0.5.0 | 0.089, 0.093, 0.096 | 295, 282, 288 | 54.8, 53.5, 61.7 |
+| 7f7a5ffe | 0.076, 0.078, 0.075 | 179, 173, 180 | 54.2, 52.7, 61.1 |
+| Own cores of a busy machine: 0.5.0 | 0.092, 0.086, 0.092 | 288, 282, 291 | 55.0, 53.5, 61.5 |
+| 752e1e75 | 0.065, 0.062, 0.060 | 176, 171, 181 | 54.0, 53.0, 61.8 |
+
+**The process is 18 to 31% cheaper, not half.** It is below 0.08 cores per cell, but on these processors 0.5.0 needs only 0.09. No single change's gain in CPU time exceeded the noise of 10%, and none was timed alone three times on a quiet machine.
+With one reference cell, the replicas gained nothing: 191, 240 and 199 ms/s against 172, 186 and 213. Idle, they took 76 to 88 ms/s against 61 to 73, for the echoes.
+
+In the simulator, at 01d03aac against 5b214e89 over six seeds, `reference` lost 0.10 to 0.15 points, and `crowd` 0.57 (from -0.3 to 1.5). [Late renewals](lease-messages.md) were over half of that in the two worst seeds, so they now wait for overload.
+An early version of the fuller orders, together with the first report rules, had cost the simulated 100 cells 1.1 points, which runs of 2 to 6 cells had not shown.
+
+### What stands in the way
+
+1. **The tunnel costs as much as the process**, about 35 µs per packet, and 40,000 packets a second remain for 22,800 messages. Only fewer packets lower that.
+2. **183 messages, against a goal of 120.** A first segment needs about one sender per piece ([orders](order-count.md)), 13 reports per request are news ([reports](progress-reports.md)), and a lease of 5 s needs 11 renewals ([leases](lease-messages.md)).
+3. **Rounds are a third of the process**, and their cost is the XOR search and cache misses ([admission-cost.md](admission-cost.md)). Fewer rounds would start clips later.
+4. **Four replicas of 4 cores are too few.** After a power loss, each survivor has 25 cells and 27,500 messages a second, and the busiest hosts idle for under a fifth of the time. The runs lost 5 points, and had late requests on healthy hosts.
+5. **The leader plans as many cells as the others**, although it also feeds twelve archives and four followers.

@@ -4,6 +4,7 @@ State: open.
 
 **Found by** three runs on 117 to 129 hosts, which [time-account.md](../time-account.md#third-account) describes. They had 280 to 447 late or unfinished requests, 5 to 210 slow refusals, and 21 to 29 orders after an opt-out that no stall explains.
 [Two later runs](../time-account.md#results) had 413 and 162 late or unfinished requests, and no slow refusal.
+With cheaper replicas and no starved host, [two runs](../time-account.md#results-on-replicas-of-4-cores) on 4 cores had none, and two with a power loss of the leader had 1 and 3.
 
 **Cause.** Partly starved hosts and [overloaded replicas](../replica-load.md). The rest is not known.
 
