@@ -430,6 +430,8 @@ The last cells end with the simulator's, because their last requests arrive last
 With one reference cell, the replicas gained nothing: 191, 240 and 199 ms/s against 172, 186 and 213. Idle, they took 76 to 88 ms/s against 61 to 73, for the echoes.
 
 In the simulator, at 01d03aac against 5b214e89 over six seeds, `reference` lost 0.10 to 0.15 points, and `crowd` 0.57 (from -0.3 to 1.5). [Late renewals](lease-messages.md) were over half of that in the two worst seeds, so they now wait for overload.
+At b6020f9b, `crowd` lost 0.18, 1.06, -0.58, 0.37, 0.96 and 0.34 points, or 0.39 ± 0.24, which misses the goal of 0.3. `reference` lost 0.11 to 0.15.
+Seed 48000088 of `random-pauses` then had three late requests, which it had at neither earlier commit, and `random-links` failed 21 of 200 seeds against 20. Neither was traced.
 An early version of the fuller orders, together with the first report rules, had cost the simulated 100 cells 1.1 points, which runs of 2 to 6 cells had not shown.
 
 ### What stands in the way
